@@ -3,16 +3,23 @@
 Status: open
 
 - **Known** from the project's change log and tests.
-- **Symptom.** A query that an earlier release created keeps the wrong results of N53 to N58, N125, N129 and the changes after b29907f.
-  Nothing in its status says so.
+- **Symptom.** A query that an earlier release created kept the wrong results of N53 to N58, N125, N129 and the changes after b29907f.
+  Nothing in its status said so.
 - **Cause.** The catalog stores the physical plan. Replicas replay it and compare their output with what was delivered, so the
   fixes changed only the planner, and the engine keeps the former functions.
-- **Considered, not built.** After an upgrade, plan each query's SQL again, and replace the query if the plan differs. That keeps
-  delivered rows, but three cases have no right replacement:
-  - N54 makes result times earlier. Inside the largest window, the old version ends before it emits rows that the new one places
-    before its own start, so the record would lose them. The cut must wait for the end of that window.
-  - N53 widens column types, and the first version's schema must admit the rows of all later ones.
-  - Some SQL of b29907f is now refused.
+- **Fix.** `PlanUpgrader` plans each such query again, once per planner version, and replaces it at a boundary if the plan differs.
+  The catalog lacks the option `placement`, so it tries each, and takes the plan with the stored stages. Delivered rows do not change.
+  A query that it cannot replace is `outdated`, with the reason.
+- **Cost.** One fence per replaced query, whose nodes hold the state of both versions until the old one finishes. A query with a wrong plan
+  no longer keeps it until `CREATE OR REPLACE QUERY`, as the upgrade steps of cc10a336 said.
+- **Open part.** In these cases a replacement without an operator would do more harm than the stored plan:
+  - N54 makes result times earlier. The old version would end before it emits rows that the new one places before its own start.
+  - N53 widens column types, and connected subscribers have the first version's schema.
+  - An unbounded lookback is recomputed from the query's start, during which no alert arrives. Passing the checkpoint to the new plan would
+    avoid that, but the state holds values of the wrong functions, and no replay could reproduce it.
+  - A query stores the text of its `SELECT`, not that of its views, and a view can be created again with other SQL. So it is replaced only
+    if the plans differ in nothing but the versions of functions.
+  - Its stages have changed, so that the stored nodes do not fit, or its SQL is now refused.
 
-  Stopping such a query instead would end its alerts at an upgrade, although its input may never reach the wrong case.
-- **Test.** `OutdatedPlanTest`, which is expected to fail. `StoredPlanTest` shows that a stored plan's output is unchanged.
+  Stopping such a query would end its alerts at an upgrade, although its input may never reach the wrong case.
+- **Test.** `OutdatedPlanTest`; its case with an unbounded lookback is expected to fail. `StoredPlanTest` shows that a stored plan's output is unchanged.

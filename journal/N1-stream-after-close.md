@@ -1,6 +1,6 @@
 # N1: a query ignored the streams that followed an input's closed ones
 
-Status: open
+Status: fixed
 
 **Found by** the history, dataflow and durability testers, all models. After the only veto stream was closed and another created,
 79 of 79 vetoed detections became stable alerts.
@@ -18,9 +18,9 @@ last row first, and the stage would pass the start of a later stream.
 **Cost.** A query with several stages that read scans has more sessions, and each such stage is stable only up to the slowest
 scan. This was not measured. Other plans are unchanged.
 
-**Open part.** A scan that an earlier release has made final, or a stage that has ended under it, stays so until its query is
-replaced. Clearing the mark is not safe: the record already lacks the ignored streams, so a replica that recomputes a span would
-differ from it. `UpgradedMembershipTest.scanThatWasEndedAloneReadsItsNextStream` is expected to fail.
+**Upgrade.** A scan that an earlier release has made final cannot be reopened: the record already lacks the ignored streams, so a replica
+that recomputes a span would differ from it. `PlanUpgrader` replaces its query instead, with the limits of K14
+(`UpgradedMembershipTest.scanThatWasEndedAloneReadsItsNextStream`).
 
 **Tests.** `StreamMembershipTest.inputWhoseStreamsWereAllClosedReadsItsNextStream`. `soak --streams` finds the planted bugs
 `closed-input-ends-query` and `stage-ends-before-query`.

@@ -119,6 +119,9 @@ final class StatusPrinter {
                 output,
                 List.of("QUERY", "STATE", "MAX DELAY", "STABLE", "LIVE", "WAITING FOR"),
                 queries.stream().map(StatusPrinter::formatQuery).toList());
+        queries.stream()
+                .filter(query -> !query.planProblem().isEmpty())
+                .forEach(query -> output.println("Query " + query.name() + " is outdated: " + query.planProblem()));
     }
 
     private static List<String> formatNode(NodeStatus node) {

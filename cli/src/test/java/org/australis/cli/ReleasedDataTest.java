@@ -61,6 +61,8 @@ class ReleasedDataTest {
                     .hasSameSizeAs(Files.readAllLines(directory.resolve("input/notices.csv")));
             assertThat(readRecord("names")).containsOnly("name", "PSR 1", "PSR 4", "PSR 6");
             assertEachAlertTriggersOnce();
+            assertThat(runCommand("sql", "-e", "SHOW QUERIES").assertSuccess().output())
+                    .doesNotContain("outdated");
         }
     }
 

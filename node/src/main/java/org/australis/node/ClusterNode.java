@@ -24,6 +24,7 @@ import org.australis.ingest.IngestService;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
 import org.australis.node.admin.DrainFencer;
+import org.australis.node.admin.PlanUpgrader;
 import org.australis.node.admin.QueryRecoverer;
 import org.australis.node.admin.RecordRecomputer;
 import org.australis.node.admin.StatusService;
@@ -93,6 +94,7 @@ public final class ClusterNode {
         if (voter != null) {
             new VersionCleaner(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
             new DrainFencer(endpoint, catalog).start();
+            new PlanUpgrader(endpoint, catalog, voter::isLeader, status::fetchFragmentStatuses).start();
             new QueryRecoverer(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
         }
         new LatencyMonitor(endpoint, catalog).start();

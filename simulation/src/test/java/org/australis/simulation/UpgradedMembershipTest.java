@@ -8,13 +8,13 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 import java.util.ArrayList;
 import java.util.List;
 import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The catalog has entries that only an earlier release writes. */
 class UpgradedMembershipTest {
@@ -56,7 +56,6 @@ class UpgradedMembershipTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N1", withExceptions = AssertionError.class)
     void scanThatWasEndedAloneReadsItsNextStream() {
         script.createStream(READINGS, 1);
         script.createStream(MARKERS, 2);
@@ -72,6 +71,7 @@ class UpgradedMembershipTest {
                 query.withScans(List.of(
                         query.scans().getFirst(),
                         new QueryEntry.ScanAssignment(query.scans().getLast().deadlineNanos(), 0))));
+        transaction.delete(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query));
         commitTransaction(transaction);
 
         script.createStream(MARKERS, 3);

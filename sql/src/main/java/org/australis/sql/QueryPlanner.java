@@ -34,6 +34,9 @@ import org.australis.sql.syntax.SqlText;
  * error is an {@link AustralisException} that names the line, the column and the cause.
  */
 public final class QueryPlanner {
+    /** Raise it with each change to the result of a plan, so that stored plans are checked after an upgrade. */
+    public static final int VERSION = 1;
+
     private QueryPlanner() {}
 
     public static QueryPlan plan(SqlText select, SqlCatalog catalog, PlannerOptions options) {

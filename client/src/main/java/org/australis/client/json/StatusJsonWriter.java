@@ -90,6 +90,7 @@ public final class StatusJsonWriter {
         writeCorrection(query.findCorrection());
         writeBlockers(query.blockers());
         generator.writeNumberField("scan_error_count", query.scanErrorCount());
+        generator.writeStringField("plan_problem", query.planProblem());
         generator.writeObjectField("stages", query.stages());
         generator.writeArrayFieldStart("fragments");
         for (FragmentStatus fragment : query.fragments()) {

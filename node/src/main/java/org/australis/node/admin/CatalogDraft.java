@@ -7,6 +7,7 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.CatalogState;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.SchemaEntry;
@@ -14,6 +15,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.sql.QueryPlanner;
 import org.australis.sql.catalog.SqlCatalog;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,14 @@ final class CatalogDraft implements SqlCatalog {
         Transaction change = Transaction.create();
         change.put(kind, name, value);
         applyChange(kind, name, change);
+    }
+
+    /** Records that this release's planner created {@code version}. */
+    void markPlanCurrent(QueryEntry version) {
+        putCompanionEntry(
+                PlanCheckEntry.KIND,
+                PlanCheckEntry.formatName(version),
+                new PlanCheckEntry(QueryPlanner.VERSION, "", false));
     }
 
     void deleteEntry(CatalogKind<?> kind, String name) {

@@ -6,9 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.DrainEntry;
-import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -57,7 +55,7 @@ public final class DrainFencer {
         }
         CatalogSnapshot snapshot = catalog.getSnapshot();
         List<List<String>> tableLists = listPendingVersions(snapshot).stream()
-                .map(version -> listTableNames(snapshot, version))
+                .map(version -> QueryFence.listTableNames(snapshot, version))
                 .distinct()
                 .toList();
         if (tableLists.isEmpty()) {
@@ -65,14 +63,11 @@ public final class DrainFencer {
         }
         isRunning = true;
         List<String> tableNames = tableLists.get(Math.floorMod(roundCount++, tableLists.size()));
-        List<PartitionEntry> partitions = snapshot.list(PartitionEntry.KIND).stream()
-                .filter(partition -> tableNames.contains(partition.id().table()))
-                .toList();
         Futures.addCallbacks(
-                caller.describePartitions(partitions, false, NodeProbe.TIMEOUT_NANOS)
-                        .thenCompose(descriptions -> descriptions.size() < partitions.size()
-                                ? CompletableFuture.completedFuture(false)
-                                : committer.commitDraft(draft -> fenceVersions(draft, tableNames))),
+                QueryFence.probePartitions(caller, snapshot, tableNames)
+                        .thenCompose(isReachable -> isReachable
+                                ? committer.commitDraft(draft -> fenceVersions(draft, tableNames))
+                                : CompletableFuture.completedFuture(false)),
                 _ -> {
                     backoffNanos = MIN_BACKOFF_NANOS;
                     scheduler.schedule(PROBE_PERIOD_NANOS, this::finishRound);
@@ -92,7 +87,7 @@ public final class DrainFencer {
     private CompletableFuture<Boolean> fenceVersions(CatalogDraft draft, List<String> tableNames) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         List<QueryEntry> versions = listPendingVersions(snapshot).stream()
-                .filter(version -> listTableNames(snapshot, version).equals(tableNames))
+                .filter(version -> QueryFence.listTableNames(snapshot, version).equals(tableNames))
                 .toList();
         if (versions.isEmpty()) {
             return CompletableFuture.completedFuture(false);
@@ -123,13 +118,6 @@ public final class DrainFencer {
         return boundary == Timestamps.END
                 ? outputLimit
                 : Math.min(boundary, Math.max(outputLimit, fence.computeBoundary(snapshot, version)));
-    }
-
-    private static List<String> listTableNames(CatalogSnapshot snapshot, QueryEntry version) {
-        return QueryFence.listResolvedTables(snapshot, version).stream()
-                .map(table -> table.definition().name())
-                .sorted()
-                .toList();
     }
 
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {

@@ -50,6 +50,7 @@ final class QueryCreator {
         QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
         statement.position().locateErrors(() -> {
             draft.putEntry(QueryEntry.KIND, name, query);
+            draft.markPlanCurrent(query);
             List<KeyTolerance> tolerances =
                     statement.options().resolveKeyTolerances(query.plan().schema());
             if (!tolerances.isEmpty()) {

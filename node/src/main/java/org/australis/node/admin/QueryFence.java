@@ -10,9 +10,11 @@ import java.util.stream.IntStream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
@@ -41,6 +43,23 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
                     }
                     return new QueryFence(tables, fences);
                 });
+    }
+
+    /** Returns whether each partition of the tables has a member that answers. */
+    static CompletableFuture<Boolean> probePartitions(
+            PartitionCaller caller, CatalogSnapshot snapshot, List<String> tableNames) {
+        List<PartitionEntry> partitions = snapshot.list(PartitionEntry.KIND).stream()
+                .filter(partition -> tableNames.contains(partition.id().table()))
+                .toList();
+        return caller.describePartitions(partitions, false, NodeProbe.TIMEOUT_NANOS)
+                .thenApply(descriptions -> descriptions.size() == partitions.size());
+    }
+
+    static List<String> listTableNames(CatalogSnapshot snapshot, QueryEntry version) {
+        return QueryFence.listResolvedTables(snapshot, version).stream()
+                .map(table -> table.definition().name())
+                .sorted()
+                .toList();
     }
 
     /** Returns the query's tables at their next membership version. */

@@ -17,6 +17,7 @@ import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.streams.PartitionCaller;
 import org.australis.ingest.streams.StreamMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
@@ -63,6 +64,30 @@ final class QueryReplacer {
                     draft.deleteFailures(oldVersion);
                     return "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
                 });
+    }
+
+    /** Continues a version that has not failed with {@code plan}, which has the same scans and stages. Returns the boundary. */
+    CompletableFuture<Long> replacePlan(QueryEntry oldVersion, QueryPlan plan, CatalogDraft draft) {
+        QueryEntry candidate = new QueryEntry(
+                draft.allocateQueryId(),
+                oldVersion.name(),
+                oldVersion.sql(),
+                plan,
+                oldVersion.keyColumns(),
+                new InputTimes().resolveStart(new StartOption.Earliest(), plan, draft),
+                oldVersion.maxDelayNanos(),
+                oldVersion.retentionNanos(),
+                false,
+                oldVersion.scans().stream()
+                        .map(scan -> new QueryEntry.ScanAssignment(scan.deadlineNanos(), Long.MAX_VALUE))
+                        .toList(),
+                oldVersion.stages());
+        return putVersions(draft, oldVersion, candidate, Timestamps.END);
+    }
+
+    /** Returns whether every partition that the replacement of {@code version} fences has a member that answers. */
+    CompletableFuture<Boolean> canCommitFence(CatalogSnapshot snapshot, QueryEntry version) {
+        return QueryFence.probePartitions(caller, snapshot, QueryFence.listTableNames(snapshot, version));
     }
 
     /**

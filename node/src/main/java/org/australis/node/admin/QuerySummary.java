@@ -23,7 +23,8 @@ final class QuerySummary {
             List<QueryEntry> versions,
             List<FragmentStatus> fragments,
             List<ScanErrors> scanErrors,
-            BlockerDiagnosis diagnosis) {
+            BlockerDiagnosis diagnosis,
+            String planProblem) {
         QueryEntry query = versions.getLast();
         RecordFrontier frontier = RecordFrontier.computeFrontier(versions, fragments);
         List<Output> outputs = listDueOutputs(versions, fragments, frontier.time());
@@ -49,7 +50,8 @@ final class QuerySummary {
                         .map(stage -> new ClusterStatus.StageStatus(stage.deadlineNanos(), stage.replicasByPartition()))
                         .toList(),
                 listFragments(query, fragments),
-                ScanErrors.countErrors(scanErrors, query.id()));
+                ScanErrors.countErrors(scanErrors, query.id()),
+                planProblem);
     }
 
     /** Returns the outputs from the version at {@code stableFrontier} to the one at the live edge. Later ones wait for their boundary. */

@@ -6,6 +6,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReferenceTableEntry;
@@ -53,7 +54,10 @@ final class StatementResults {
                                 "output_nodes",
                                 "failure"),
                         snapshot.list(QueryEntry.KIND).stream()
-                                .map(query -> describeQuery(query, QueryFailures.read(snapshot, query))));
+                                .map(query -> describeQuery(
+                                        query,
+                                        QueryFailures.read(snapshot, query),
+                                        PlanCheckEntry.findProblem(snapshot, query))));
             case TABLES ->
                 createTable(
                         List.of("name", "kind", "streams", "columns"),
@@ -80,10 +84,10 @@ final class StatementResults {
         return new StatementResult("", columns, rows.toList());
     }
 
-    private static List<String> describeQuery(QueryEntry query, QueryFailures failures) {
+    private static List<String> describeQuery(QueryEntry query, QueryFailures failures, String planProblem) {
         return List.of(
                 query.name(),
-                formatState(query, failures),
+                formatState(query, failures, !planProblem.isEmpty()),
                 Timestamps.format(query.computeRecordStart()),
                 Durations.formatDuration(query.maxDelayNanos()),
                 query.retentionNanos() == Timestamps.END
@@ -94,15 +98,18 @@ final class StatementResults {
                 failures.listReplicaFailures().stream()
                         .min(Comparator.comparing(FailureEntry::cause))
                         .map(failure -> failure.node() + ": " + failure.reason())
-                        .orElse(""));
+                        .orElse(planProblem));
     }
 
-    private static String formatState(QueryEntry query, QueryFailures failures) {
+    private static String formatState(QueryEntry query, QueryFailures failures, boolean isOutdated) {
         if (!query.dropped() && !failures.listReplicaFailures().isEmpty()) {
             return failures.findQueryFailure() == null ? "degraded" : "failed";
         }
         if (query.span().to() != Timestamps.END) {
             return query.dropped() ? "replaced" : "finishing";
+        }
+        if (isOutdated) {
+            return "outdated";
         }
         return query.dropped() ? "dropped" : "running";
     }

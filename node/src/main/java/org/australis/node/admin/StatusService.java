@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.NodeProbe;
@@ -190,7 +191,11 @@ public final class StatusService {
                     streamStatuses,
                     queries.stream()
                             .map(query -> QuerySummary.summarizeQuery(
-                                    query.listVersions(snapshot), fragments, scanErrors, diagnosis))
+                                    query.listVersions(snapshot),
+                                    fragments,
+                                    scanErrors,
+                                    diagnosis,
+                                    PlanCheckEntry.findProblem(snapshot, query)))
                             .toList());
         });
     }

@@ -4,6 +4,7 @@ import java.util.function.BiConsumer;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.RecordEndEntry;
 
@@ -17,6 +18,7 @@ final class VersionEntries {
         version.listRepairs(snapshot).forEach(repair -> deleteVersion(snapshot, repair, deleter));
         deleter.accept(QueryEntry.KIND, version.name());
         deleter.accept(DrainEntry.KIND, Long.toString(version.id()));
+        deleter.accept(PlanCheckEntry.KIND, PlanCheckEntry.formatName(version));
         deleter.accept(RecordEndEntry.KIND, RecordEndEntry.formatName(version));
     }
 }

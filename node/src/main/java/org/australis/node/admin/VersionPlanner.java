@@ -58,6 +58,7 @@ final class VersionPlanner {
                                 boundary,
                                 Timestamps.END,
                                 candidate.span().isRecomputed())));
+        draft.markPlanCurrent(candidate);
         renameReferences(draft, replaced);
         return boundary;
     }
@@ -95,9 +96,7 @@ final class VersionPlanner {
     static void requireCompatibleResult(QueryEntry oldVersion, QueryEntry candidate) {
         Schema expected = oldVersion.plan().schema();
         Schema actual = candidate.plan().schema();
-        if (expected.size() != actual.size()
-                || !IntStream.range(0, expected.size())
-                        .allMatch(index -> acceptsValuesOf(expected.getField(index), actual.getField(index)))) {
+        if (!acceptsRowsOf(expected, actual)) {
             throw AustralisException.invalid(
                     "query " + oldVersion.name() + " has the columns " + formatColumns(expected)
                             + ", but its replacement has " + formatColumns(actual)
@@ -108,6 +107,12 @@ final class VersionPlanner {
                     + formatColumns(expected.select(oldVersion.keyColumns()))
                     + "; its replacement needs the same option key");
         }
+    }
+
+    static boolean acceptsRowsOf(Schema expected, Schema actual) {
+        return expected.size() == actual.size()
+                && IntStream.range(0, expected.size())
+                        .allMatch(index -> acceptsValuesOf(expected.getField(index), actual.getField(index)));
     }
 
     private static boolean acceptsValuesOf(Field expected, Field actual) {

@@ -5,46 +5,152 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.catalog.RingCluster.SECOND;
 
 import java.util.List;
-import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.wire.Json;
-import org.australis.protocol.admin.ClusterStatus;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutdatedPlanTest {
+    private static final String SELECT_CELL = "SELECT HEALPIX(8, snr, snr) AS cell FROM ";
+
     private final AdminFixture cluster = new AdminFixture(1, 3);
 
-    /** The former {@code HEALPIX} gives wrong cells. A later version of the query or a failure would end that. */
-    @Test
-    @ExpectedToFail(value = "K14", withExceptions = AssertionError.class)
-    void planWithAWrongFunctionDoesNotContinueAfterAnUpgrade() {
+    @BeforeEach
+    void createSchema() {
         cluster.executeSql(
                 AdminFixture.CREATE_TABLE + "CREATE STREAM '1' INTO events WITH (region = 'r01', site = '1');"
-                        + "CREATE QUERY q AS SELECT HEALPIX(8, snr, snr) AS cell FROM events");
-        cluster.world.runFor(SECOND);
-        Catalog catalog = cluster.getNode("r01-n01").getCatalog();
-        String formerJson = new String(Json.encode(getQuery()), UTF_8).replace("HEALPIX_V2", "HEALPIX");
-        QueryEntry formerQuery = Json.decode(formerJson.getBytes(UTF_8), QueryEntry.class);
-        Transaction transaction = Transaction.create();
-        transaction.put(QueryEntry.KIND, "q", formerQuery);
-        cluster.await(catalog.submit(transaction));
-        cluster.world.runFor(SECOND);
+                        + "CREATE VIEW bright AS SELECT * FROM events WHERE snr > 5");
+    }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "AS " + SELECT_CELL + "events",
+                "AS " + SELECT_CELL + "bright",
+                "WITH (placement = 'staged', parallelism = 2, key = 'cell', max_delay = '5s') AS SELECT HEALPIX(8, snr, snr) AS cell, COUNT(*) AS n"
+                        + " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY window_start, window_end, HEALPIX(8, snr, snr)"
+            })
+    void planWithAWrongFunctionIsReplacedAfterAnUpgrade(String definition) {
+        QueryEntry expected = createFormerQuery(definition, "HEALPIX_V2", "HEALPIX");
+
+        restartNodes();
+
+        assertThat(getQuery())
+                .usingRecursiveComparison()
+                .ignoringFields("id", "span")
+                .isEqualTo(expected);
+        assertThat(getQuery().span().predecessor()).isEqualTo("q@" + expected.id());
+        assertThat(getPlanProblem()).isEmpty();
+    }
+
+    @Test
+    void unchangedPlanIsKept() {
+        QueryEntry expected = createFormerQuery("AS SELECT snr FROM bright", "", "");
+
+        restartNodes();
+
+        assertThat(getQuery().id()).isEqualTo(expected.id());
+        assertThat(getPlanProblem()).isEmpty();
+    }
+
+    @Test
+    void queryDoesNotAdoptALaterDefinitionOfItsView() {
+        cluster.executeSql("CREATE QUERY q AS " + SELECT_CELL + "bright; DROP VIEW bright;"
+                + "CREATE VIEW bright AS SELECT * FROM events WHERE snr > 6");
+        QueryEntry expected = storeFormerPlan("HEALPIX_V2", "HEALPIX");
+
+        restartNodes();
+
+        assertThat(getQuery().id()).isEqualTo(expected.id());
+        assertThat(getPlanProblem()).contains("view");
+    }
+
+    @Test
+    void planWithOtherResultTimesIsOutdatedUntilAStatementReplacesIt() {
+        String definition =
+                "AS SELECT COUNT(*) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))"
+                        + " GROUP BY window_start, window_end";
+        QueryEntry expected = createFormerQuery(definition, "\"delay\":-1", "\"delay\":5");
+
+        restartNodes();
+
+        assertThat(getQuery().id()).isEqualTo(expected.id());
+        assertThat(cluster.executeSql("SHOW QUERIES").getFirst().rows().getFirst())
+                .contains("outdated", getPlanProblem());
+        assertThat(getPlanProblem()).contains("result times");
+        cluster.executeSql("CREATE OR REPLACE QUERY q " + definition);
+        cluster.world.runFor(SECOND);
+        assertThat(getPlanProblem()).isEmpty();
+    }
+
+    @Test
+    void endedQueryIsNotFencedRepeatedly() {
+        cluster.executeSql("CREATE QUERY q AS " + SELECT_CELL + "events; ALTER STREAM '1' INTO events CLOSE");
+        storeFormerPlan("HEALPIX_V2", "HEALPIX");
+        restartNodes();
+        long membershipVersion = getSnapshot().get(TableEntry.KIND, "events").membershipVersion();
+
+        cluster.world.runFor(200 * SECOND);
+
+        assertThat(getPlanProblem()).contains("closed");
+        assertThat(getSnapshot().get(TableEntry.KIND, "events").membershipVersion())
+                .isEqualTo(membershipVersion);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K14", withExceptions = AssertionError.class)
+    void planWithAnUnboundedLookbackIsReplacedAfterAnUpgrade() {
+        QueryEntry expected = createFormerQuery(
+                "AS SELECT MAX(HEALPIX(8, snr, snr)) AS cell FROM TABLE(SESSION(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))"
+                        + " GROUP BY window_start, window_end",
+                "HEALPIX_V2",
+                "HEALPIX");
+
+        restartNodes();
+
+        assertThat(getQuery().plan()).isEqualTo(expected.plan());
+    }
+
+    private QueryEntry createFormerQuery(String definition, String currentJson, String formerJson) {
+        cluster.executeSql("CREATE QUERY q " + definition);
+        return storeFormerPlan(currentJson, formerJson);
+    }
+
+    /** Stores the query as an earlier release did, and returns its entry from before the change. */
+    private QueryEntry storeFormerPlan(String currentJson, String formerJson) {
+        cluster.world.runFor(SECOND);
+        QueryEntry query = getQuery();
+        String json = new String(Json.encode(query), UTF_8).replace(currentJson, formerJson);
+        Transaction transaction = Transaction.create();
+        transaction.put(QueryEntry.KIND, "q", Json.decode(json.getBytes(UTF_8), QueryEntry.class));
+        transaction.delete(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query));
+        cluster.await(cluster.getNode("r01-n01").getCatalog().submit(transaction));
+        return query;
+    }
+
+    private void restartNodes() {
         List<String> nodeNames = cluster.ring.config.listNodeNames("r01");
         nodeNames.forEach(node -> cluster.world.getProcess(node).kill());
         nodeNames.forEach(node -> cluster.world.getProcess(node).restart());
         cluster.world.runFor(60 * SECOND);
+    }
 
-        boolean hasStopped = cluster.await(cluster.client.getStatus("q")).queries().getFirst().fragments().stream()
-                .anyMatch(ClusterStatus.FragmentStatus::hasStopped);
-        assertThat(hasStopped || !getQuery().plan().equals(formerQuery.plan()))
-                .as("the former plan has stopped or has been replaced")
-                .isTrue();
+    private String getPlanProblem() {
+        return cluster.await(cluster.client.getStatus("q")).queries().getFirst().planProblem();
     }
 
     private QueryEntry getQuery() {
-        return cluster.getNode("r01-n01").getCatalog().getSnapshot().get(QueryEntry.KIND, "q");
+        return getSnapshot().get(QueryEntry.KIND, "q");
+    }
+
+    private CatalogSnapshot getSnapshot() {
+        return cluster.getNode("r01-n01").getCatalog().getSnapshot();
     }
 }

@@ -110,6 +110,7 @@ public record ClusterStatus(
      * @param stableFrontier the end of the contiguous stable record, over all versions
      * @param recordReachable whether the replicas that determine {@code stableFrontier} have answered. Otherwise it is a lower bound.
      * @param scanErrorCount expression evaluations that failed in its scans, since their nodes started
+     * @param planProblem why its stored plan is outdated, or empty
      */
     public record QueryStatus(
             String name,
@@ -122,7 +123,8 @@ public record ClusterStatus(
             List<Blocker> blockers,
             List<StageStatus> stages,
             List<FragmentStatus> fragments,
-            long scanErrorCount) {
+            long scanErrorCount,
+            String planProblem) {
         /** Returns the correction of the most advanced output replica, or null unless the query is correcting. */
         public @Nullable Correction findCorrection() {
             return fragments.stream()

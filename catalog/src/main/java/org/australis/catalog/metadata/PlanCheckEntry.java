@@ -1,0 +1,31 @@
+package org.australis.catalog.metadata;
+
+import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the stored plan of a query's version compares with the one that a planner gives for its SQL. It is stored under the version's id.
+ * A version of b29907f or cc10a336 has none until it is checked.
+ *
+ * @param problem why the version is outdated, or empty if it is not
+ * @param isReplaceable whether the cluster can replace an outdated version by itself
+ */
+public record PlanCheckEntry(int plannerVersion, String problem, boolean isReplaceable) {
+    public static final CatalogKind<PlanCheckEntry> KIND = new CatalogKind<>("plan_check", PlanCheckEntry.class);
+
+    public static String formatName(QueryEntry version) {
+        return Long.toString(version.id());
+    }
+
+    public static @Nullable PlanCheckEntry find(CatalogSnapshot snapshot, QueryEntry version) {
+        return snapshot.find(KIND, formatName(version));
+    }
+
+    /** Returns why {@code version} is outdated, or empty. */
+    public static String findProblem(CatalogSnapshot snapshot, QueryEntry version) {
+        PlanCheckEntry check = find(snapshot, version);
+        return check == null || version.dropped() || version.span().to() != Timestamps.END ? "" : check.problem();
+    }
+}

@@ -1,0 +1,174 @@
+package org.australis.node.admin;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.DisplacementEntry;
+import org.australis.catalog.metadata.PlanCheckEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.sql.QueryPlanner;
+import org.australis.transport.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks each query that an earlier planner created, and replaces it at a boundary if its SQL now has another plan. It handles one
+ * query per round. See journal/K14-stored-plans.md.
+ */
+public final class PlanUpgrader {
+    private static final Logger LOG = LoggerFactory.getLogger(PlanUpgrader.class);
+
+    private static final long PERIOD_NANOS = Timestamps.SECOND / 2;
+
+    /** A fence that cannot commit delays the stable output of other queries. */
+    private static final long RETRY_DELAY_NANOS = 60 * Timestamps.SECOND;
+
+    private final Scheduler scheduler;
+    private final ReplicatedCatalog catalog;
+    private final BooleanSupplier isLeader;
+    private final DraftCommitter committer;
+    private final QueryReplacer replacer;
+    private int roundCount;
+    private boolean isScheduled;
+
+    /** {@code statusFetcher} returns the fragments of a node. */
+    public PlanUpgrader(
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            BooleanSupplier isLeader,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
+        this.catalog = catalog;
+        this.isLeader = isLeader;
+        scheduler = endpoint.scheduler();
+        committer = new DraftCommitter(catalog, scheduler);
+        replacer = new QueryReplacer(endpoint, catalog, statusFetcher);
+    }
+
+    /** Starts the upgrader. Every voter runs one, and only the leader's acts. It has a timer only while a query is pending. */
+    public void start() {
+        catalog.addListener(_ -> scheduleRound(PERIOD_NANOS));
+        scheduleRound(PERIOD_NANOS);
+    }
+
+    private void scheduleRound(long delayNanos) {
+        if (!isScheduled && !listPendingQueries(catalog.getSnapshot()).isEmpty()) {
+            isScheduled = true;
+            scheduler.schedule(delayNanos, this::runRound);
+        }
+    }
+
+    private void runRound() {
+        List<QueryEntry> queries = listPendingQueries(catalog.getSnapshot());
+        if (queries.isEmpty() || !isLeader.getAsBoolean()) {
+            finishRound(PERIOD_NANOS);
+            return;
+        }
+        QueryEntry query = queries.get(Math.floorMod(roundCount++, queries.size()));
+        Futures.addCallbacks(
+                commitChange(query, draft -> upgradeQuery(draft, query))
+                        .exceptionallyCompose(error -> recordRefusal(query, Futures.unwrapError(error))),
+                _ -> finishRound(PERIOD_NANOS),
+                error -> {
+                    LOG.warn("Cannot upgrade the plan of query {}: {}", query.name(), error.getMessage());
+                    finishRound(RETRY_DELAY_NANOS);
+                });
+    }
+
+    /** Runs {@code editor} unless {@code query} has changed or is no longer pending. */
+    private CompletableFuture<Boolean> commitChange(
+            QueryEntry query, Function<CatalogDraft, CompletableFuture<Boolean>> editor) {
+        return committer.commitDraft(draft -> {
+            QueryEntry current = draft.getSnapshot().find(QueryEntry.KIND, query.name());
+            return current != null
+                            && current.id() == query.id()
+                            && current.scans().equals(query.scans())
+                            && current.stages().equals(query.stages())
+                            && isPending(draft.getSnapshot(), current)
+                    ? editor.apply(draft)
+                    : CompletableFuture.completedFuture(false);
+        });
+    }
+
+    private CompletableFuture<Boolean> recordRefusal(QueryEntry query, AustralisException error) {
+        if (error.code() == AustralisException.Code.UNAVAILABLE) {
+            throw error;
+        }
+        PlanComparison refusal = PlanComparison.requireStatement(String.valueOf(error.getMessage()));
+        return commitChange(query, draft -> CompletableFuture.completedFuture(putCheck(draft, query, refusal)));
+    }
+
+    private void finishRound(long delayNanos) {
+        isScheduled = false;
+        scheduleRound(delayNanos);
+    }
+
+    private CompletableFuture<Boolean> upgradeQuery(CatalogDraft draft, QueryEntry query) {
+        if (!isChecked(draft.getSnapshot(), query)) {
+            return scheduler.offload(() -> putCheck(draft, query, PlanComparison.comparePlans(query, draft)));
+        }
+        return replacer.canCommitFence(draft.getSnapshot(), query)
+                .thenCompose(canCommit -> canCommit
+                        ? scheduler
+                                .offload(() -> PlanComparison.comparePlans(query, draft))
+                                .thenCompose(comparison -> replacePlan(draft, query, comparison))
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    private CompletableFuture<Boolean> replacePlan(CatalogDraft draft, QueryEntry query, PlanComparison comparison) {
+        QueryPlan plan = comparison.replacement();
+        if (plan == null) {
+            return CompletableFuture.completedFuture(putCheck(draft, query, comparison));
+        }
+        return replacer.replacePlan(query, plan, draft).thenApply(boundary -> {
+            LOG.info("Replacing the outdated plan of query {} at {}", query.name(), Timestamps.format(boundary));
+            return true;
+        });
+    }
+
+    private static boolean putCheck(CatalogDraft draft, QueryEntry query, PlanComparison comparison) {
+        if (!comparison.problem().isEmpty()) {
+            LOG.warn("Query {} is outdated: {}", query.name(), comparison.problem());
+        }
+        draft.putCompanionEntry(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query), comparison.toEntry());
+        return true;
+    }
+
+    private static List<QueryEntry> listPendingQueries(CatalogSnapshot snapshot) {
+        return snapshot.list(QueryEntry.KIND).stream()
+                .filter(query -> isPending(snapshot, query))
+                .toList();
+    }
+
+    private static boolean isPending(CatalogSnapshot snapshot, QueryEntry query) {
+        if (query.dropped() || query.isRepair() || query.span().to() != Timestamps.END) {
+            return false;
+        }
+        return !isChecked(snapshot, query)
+                || (Objects.requireNonNull(PlanCheckEntry.find(snapshot, query)).isReplaceable()
+                        && hasFinalPlacement(snapshot, query));
+    }
+
+    private static boolean isChecked(CatalogSnapshot snapshot, QueryEntry query) {
+        PlanCheckEntry check = PlanCheckEntry.find(snapshot, query);
+        return check != null && check.plannerVersion() == QueryPlanner.VERSION;
+    }
+
+    /** The next version inherits the replicas, so none of them may be failed, moving or outside its region. */
+    private static boolean hasFinalPlacement(CatalogSnapshot snapshot, QueryEntry query) {
+        return QueryFailures.read(snapshot, query).entries().isEmpty()
+                && snapshot.list(ReplacementEntry.KIND).stream().noneMatch(entry -> entry.queryId() == query.id())
+                && snapshot.list(DisplacementEntry.KIND).stream().noneMatch(entry -> entry.queryId() == query.id());
+    }
+}
