@@ -2,6 +2,7 @@ package org.australis.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,5 +41,28 @@ class RowLimitTest {
     void lateralBreaksTiesByUsedColumns(String candidates) {
         assertThat(tables.runQuery("SELECT n.name FROM t, LATERAL (SELECT k.name FROM " + candidates + " LIMIT 1) n"))
                 .containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, name FROM versions QUALIFY ROW_NUMBER() OVER (PARTITION BY ts ORDER BY ABS(dm - 10)) = 1",
+                "SELECT id, name FROM TABLE(THROTTLE(TABLE versions, DESCRIPTOR(ts), INTERVAL '1' SECOND))",
+                "SELECT n.id, n.name FROM t, LATERAL (SELECT k.id, k.name FROM known k ORDER BY ABS(k.dm - t.dm) LIMIT 1) n"
+            })
+    void everyReadOfAQueryChoosesTheSameTiedRow(String best) {
+        tables.setRows("known", "1,z,9", "2,a,11").setRows("versions", "2027-01-01,1,z,9", "2027-01-01,2,a,11");
+
+        assertThat(tables.runQuery("WITH best AS (" + best
+                        + ") SELECT name FROM best UNION ALL SELECT CAST(id AS VARCHAR) FROM best"))
+                .containsExactlyInAnyOrder("1", "z");
+    }
+
+    @Test
+    void throttleOrdersASubqueryWithoutPartitions() {
+        assertThat(tables.runQuery(
+                        "SELECT id FROM TABLE(THROTTLE((SELECT * FROM versions WHERE id < 2) ORDER BY id DESC,"
+                                + " DESCRIPTOR(ts), INTERVAL '1' SECOND))"))
+                .containsExactly("1");
     }
 }

@@ -10,6 +10,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOrderBy;
 import org.australis.sql.parse.SyntaxTree;
 
 /** The arguments of one table function call by parameter name, and the clauses of its table argument. */
@@ -41,7 +42,7 @@ final class TableArguments {
                     "table function " + name
                             + " is not supported; use TUMBLE, HOP, CUMULATE, SESSION, CLUSTER or THROTTLE");
         }
-        call.getOperandList().forEach(this::assignArgument);
+        call.getOperandList().forEach(this::assignOperand);
         if (!orderTerms.isEmpty() && !name.equals("THROTTLE")) {
             throw tree.createError(
                     orderTerms.getFirst(), "the table argument of " + name + " takes no ORDER BY; remove it");
@@ -69,12 +70,40 @@ final class TableArguments {
     SqlNode getColumn(String parameter, String description) {
         SqlNode argument = getArgument(parameter);
         if (argument instanceof SqlCall descriptor
-                && ExpressionBinder.getFunctionName(descriptor).equals("DESCRIPTOR")
+                && isDescriptor(descriptor)
                 && descriptor.operandCount() == 1
                 && descriptor.operand(0) instanceof SqlIdentifier column) {
             return column;
         }
         throw tree.createError(argument, "expected DESCRIPTOR(column) with " + description + " of " + name);
+    }
+
+    /** After a subquery without PARTITION BY, the parser reads all later arguments as terms of ORDER BY. */
+    private void assignOperand(SqlNode operand) {
+        if (!(operand instanceof SqlOrderBy ordered)
+                || ordered.orderList.stream().noneMatch(TableArguments::isDescriptor)) {
+            assignArgument(operand);
+            return;
+        }
+        if (ordered.fetch != null || ordered.offset != null) {
+            throw tree.createError(operand, name + " takes no LIMIT or OFFSET");
+        }
+        List<SqlNode> terms = ordered.orderList.stream()
+                .takeWhile(term -> !isDescriptor(term))
+                .toList();
+        for (SqlNode term : terms) {
+            orderTerms.addAll(
+                    term instanceof SqlCall row && term.getKind() == SqlKind.ROW
+                            ? row.getOperandList()
+                            : List.of(term));
+        }
+        assignArgument(ordered.query);
+        ordered.orderList.stream().skip(terms.size()).forEach(this::assignArgument);
+    }
+
+    private static boolean isDescriptor(SqlNode node) {
+        return node instanceof SqlCall descriptor
+                && ExpressionBinder.getFunctionName(descriptor).equals("DESCRIPTOR");
     }
 
     private void assignArgument(SqlNode operand) {

@@ -27,23 +27,49 @@ public final class OperatorPlanner {
     private static final int MAX_NAME_LENGTH = 48;
 
     private final Position queryPosition;
+    private final TieColumns tieColumns;
     private final TermBudget termBudget = new TermBudget();
     private final List<TableDefinition> tables = new ArrayList<>();
     private final List<String> referenceTables = new ArrayList<>();
     private final TimeAnalysis times = new TimeAnalysis(tables::get);
 
-    private OperatorPlanner(Position queryPosition) {
+    private OperatorPlanner(Position queryPosition, TieColumns tieColumns) {
+        this.tieColumns = tieColumns;
         this.queryPosition = queryPosition;
     }
 
     public static OperatorTree planQuery(Relation relation, Schema schema, Position position) {
-        OperatorPlanner planner = new OperatorPlanner(position);
-        PlanNode root = planner.planRelation(relation, new Selection(List.of(), Expressions.referenceColumns(schema)));
-        return new OperatorTree(root, planner.tables, List.copyOf(planner.referenceTables), planner.times);
+        TieColumns tieColumns = new TieColumns();
+        while (true) {
+            int extensionCount = tieColumns.getExtensionCount();
+            OperatorPlanner planner = new OperatorPlanner(position, tieColumns);
+            PlanNode root =
+                    planner.planRelation(relation, new Selection(List.of(), Expressions.referenceColumns(schema)));
+            if (tieColumns.getExtensionCount() == extensionCount) {
+                return new OperatorTree(root, planner.tables, List.copyOf(planner.referenceTables), planner.times);
+            }
+        }
     }
 
     /** Returns a plan whose output is exactly {@code request} applied to {@code relation}. */
     PlanNode planRelation(Relation relation, Selection request) {
+        boolean breaksTies = relation instanceof Relation.OrderedOver
+                || relation instanceof Relation.Throttle
+                || (relation instanceof Relation.Join join && join.limit() != null);
+        List<Expression> otherColumns = breaksTies ? tieColumns.addRead(relation, request) : List.of();
+        if (otherColumns.isEmpty()) {
+            return planOperator(relation, request);
+        }
+        PlanNode node = planOperator(
+                relation, new Selection(request.conjuncts(), Lists.concatenate(request.projections(), otherColumns)));
+        List<Expression> columns = Expressions.referenceColumns(node.schema());
+        return applySelection(
+                node,
+                new Selection(
+                        List.of(), columns.subList(0, request.projections().size())));
+    }
+
+    private PlanNode planOperator(Relation relation, Selection request) {
         return switch (relation) {
             case Relation.Calc calc -> planRelation(calc.input(), composeSelections(request, calc.selection()));
             case Relation.Table table -> planTable(table.definition(), request);
