@@ -90,6 +90,7 @@ public final class IngestService implements LocalPartitions {
                 StreamMethods.FENCE,
                 request -> coordinate(request.id(), coordinator -> coordinator.commitFence(request)));
 
+        rpc.register(StreamMethods.GET_STATE_VERSION, id -> coordinate(id, StreamCoordinator::getStateVersion));
         rpc.register(
                 StreamMethods.CHANGE_STATE,
                 request -> coordinate(request.id(), coordinator -> coordinator.changeState(request)));

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
@@ -22,26 +24,38 @@ import org.australis.ingest.streams.PartitionCaller;
 import org.australis.ingest.streams.SiteTimes;
 import org.australis.ingest.streams.StreamCreator;
 import org.australis.ingest.streams.StreamMethods;
-import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.CallerCheck;
 import org.jspecify.annotations.Nullable;
 
 /** The stream statements. Any node can run them. The futures fail with an {@code AustralisException}. */
 public final class StreamAdministration {
     private static final long DESCRIBE_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+    private static final long STATE_TIMEOUT_NANOS = 2 * PartitionCaller.COMMIT_TIMEOUT_NANOS;
 
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final RegionTopology topology;
     private final PartitionCaller caller;
+    private final CallerCheck callerCheck;
 
     public StreamAdministration(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
+        this(endpoint, catalog, topology, CallerCheck.LOCAL);
+    }
+
+    private StreamAdministration(Endpoint endpoint, Catalog catalog, RegionTopology topology, CallerCheck callerCheck) {
+        this.callerCheck = callerCheck;
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.topology = topology;
         caller = new PartitionCaller(endpoint, catalog);
+    }
+
+    /** Returns an instance that changes only a state which it has read before {@code check} passed. */
+    public StreamAdministration withCallerCheck(CallerCheck check) {
+        return new StreamAdministration(endpoint, catalog, topology, check);
     }
 
     /** Creates all of the streams or none, and returns them with their resolved starts. */
@@ -51,13 +65,14 @@ public final class StreamAdministration {
         }
         List<String> pausedNames =
                 streams.stream().filter(NewStream::paused).map(NewStream::name).toList();
-        return StreamCreator.createStreams(endpoint, catalog, topology, table, streams)
+        return StreamCreator.createStreams(endpoint, catalog, topology, table, streams, callerCheck)
                 .thenCompose(created -> callPrimaries(
-                                StreamMethods.CHANGE_STATE,
                                 Map.of(
                                         table,
                                         streams.stream().map(NewStream::name).toList()),
-                                null)
+                                null,
+                                request -> caller.call(
+                                        request.id(), StreamMethods.CHANGE_STATE, request, STATE_TIMEOUT_NANOS))
                         .thenCompose(_ -> changeStreamStates(table, pausedNames, StreamState.PAUSED))
                         .handle((_, error) -> {
                             if (error != null) {
@@ -85,16 +100,38 @@ public final class StreamAdministration {
     /** Decides on a refusal before any partition changes. A stream that is closed meanwhile counts as closed afterwards. */
     private CompletableFuture<List<String>> changeStates(
             Map<String, List<String>> namesByTable, StreamState state, IntPredicate refusesResume) {
-        return callPrimaries(StreamMethods.LIST_CLOSED, state == StreamState.ACTIVE ? namesByTable : Map.of(), state)
+        return callPrimaries(
+                        state == StreamState.ACTIVE ? namesByTable : Map.of(),
+                        state,
+                        request -> caller.call(request.id(), StreamMethods.LIST_CLOSED, request, STATE_TIMEOUT_NANOS))
                 .thenCompose(results -> {
                     List<String> closedNames = listClosedNames(results);
                     if (refusesResume.test(closedNames.size())) {
                         throw new AustralisException(
                                 AustralisException.Code.CONFLICT, "stream '" + closedNames.getFirst() + "' is closed");
                     }
-                    return callPrimaries(StreamMethods.CHANGE_STATE, namesByTable, state)
+                    long deadlineNanos = endpoint.monotonicNanos() + STATE_TIMEOUT_NANOS;
+                    return callPrimaries(namesByTable, state, request -> changePartitionState(request, deadlineNanos))
                             .thenApply(StreamAdministration::listClosedNames);
                 });
+    }
+
+    /** A compare-and-set, which is repeated if another request or a new term came first. */
+    private CompletableFuture<StreamMethods.ClosedStreams> changePartitionState(
+            StreamMethods.StateRequest request, long deadlineNanos) {
+        PartitionId id = request.id();
+        LongSupplier timeoutNanos = () -> Math.max(1, deadlineNanos - endpoint.monotonicNanos());
+        return caller.call(id, StreamMethods.GET_STATE_VERSION, id, timeoutNanos.getAsLong())
+                .thenCompose(version -> callerCheck
+                        .requireWaiting()
+                        .thenCompose(_ -> caller.call(
+                                id,
+                                StreamMethods.CHANGE_STATE,
+                                new StreamMethods.StateRequest(id, request.streams(), request.state(), version),
+                                timeoutNanos.getAsLong())))
+                .exceptionallyCompose(error -> Futures.unwrapError(error).code() == AustralisException.Code.CONFLICT
+                        ? changePartitionState(request, deadlineNanos)
+                        : CompletableFuture.failedFuture(error));
     }
 
     private static List<String> listClosedNames(List<StreamMethods.ClosedStreams> results) {
@@ -175,8 +212,10 @@ public final class StreamAdministration {
                                 "the most complete copy of ingest partition " + id + " is on node " + node
                                         + ", whose disk is full or stalled; repair that disk, or stop the node to accept the loss");
                     }
-                    return endpoint.rpc()
-                            .call(node, StreamMethods.FORCE_TRUST, id, DESCRIBE_TIMEOUT_NANOS)
+                    return callerCheck
+                            .requireWaiting()
+                            .thenCompose(_ ->
+                                    endpoint.rpc().call(node, StreamMethods.FORCE_TRUST, id, DESCRIBE_TIMEOUT_NANOS))
                             .thenApply(_ -> node);
                 });
     }
@@ -186,18 +225,15 @@ public final class StreamAdministration {
     }
 
     private <R> CompletableFuture<List<R>> callPrimaries(
-            RpcMethod<StreamMethods.StateRequest, R> method,
             Map<String, List<String>> namesByTable,
-            @Nullable StreamState state) {
+            @Nullable StreamState state,
+            Function<StreamMethods.StateRequest, CompletableFuture<R>> sender) {
         return CompletableFuture.completedFuture(catalog.getSnapshot()).thenCompose(snapshot -> {
             List<StreamMethods.StateRequest> requests = new ArrayList<>();
             namesByTable.forEach((table, names) -> groupByRegion(snapshot.get(TableEntry.KIND, table), names)
                     .forEach((region, streams) -> requests.add(
-                            new StreamMethods.StateRequest(new PartitionId(table, region), streams, state))));
-            return Futures.collectAll(requests.stream()
-                    .map(request ->
-                            caller.call(request.id(), method, request, 2 * PartitionCaller.COMMIT_TIMEOUT_NANOS))
-                    .toList());
+                            new StreamMethods.StateRequest(new PartitionId(table, region), streams, state, null))));
+            return Futures.collectAll(requests.stream().map(sender).toList());
         });
     }
 

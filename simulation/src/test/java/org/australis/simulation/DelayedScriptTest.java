@@ -50,6 +50,49 @@ class DelayedScriptTest {
     }
 
     @Test
+    void resumedNodeDoesNotPauseAStreamAfterALaterResume() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        String node = script.listNodeNames().getLast();
+        Endpoint client = script.cluster.createClient("old-client", "r3");
+        for (long delayNanos = 0; delayNanos < SECOND; delayNanos = 2 * delayNanos + 5 * MILLISECOND) {
+            script.cluster.await(RemoteScript.execute(client, node, AdminMethods.EXECUTE_SQL, "SHOW TABLES"));
+            CompletableFuture<?> oldScript = RemoteScript.execute(
+                    client, node, AdminMethods.EXECUTE_SQL, "ALTER STREAM '1' INTO readings PAUSE");
+            script.world.runFor(delayNanos);
+            script.world.getProcess(node).pause();
+            script.world.runFor(45 * SECOND);
+            assertThat(oldScript).isDone();
+            script.cluster.executeSql("ALTER STREAM '1' INTO readings RESUME");
+
+            script.world.getProcess(node).resume();
+            script.world.runFor(30 * SECOND);
+
+            assertThat(script.cluster
+                            .await(script.cluster.getAdmin().getStatus(""))
+                            .streams()
+                            .getFirst()
+                            .state())
+                    .as("pause after %d ns", delayNanos)
+                    .isEqualTo("active");
+        }
+    }
+
+    @Test
+    void scriptOfAWaitingClientOutlastsALostConnection() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        String node = script.listNodeNames().getLast();
+        Endpoint client = script.cluster.createClient("waiting-client", "r3");
+        CompletableFuture<AdminMethods.SqlResponse> response =
+                RemoteScript.execute(client, node, AdminMethods.EXECUTE_SQL, "CREATE VIEW v AS SELECT * FROM readings");
+        script.world.runFor(20 * MILLISECOND);
+        script.world.getProcess("waiting-client").pause();
+        script.world.runFor(5 * SECOND);
+        script.world.getProcess("waiting-client").resume();
+
+        assertThat(script.cluster.await(response).results()).hasSize(1);
+    }
+
+    @Test
     void queuedStatementsOfACutOffNodeFailWithinOneTimeout() {
         ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
         Endpoint client = script.cluster.createClient("minority-client", "r3");

@@ -9,14 +9,12 @@ import org.australis.protocol.admin.AdminMethods;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.RemoteScript;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code DROP QUERY} must stop the query that it names, and no later one. */
 class DropQueryTest extends FailingQueryFixture {
     private static final String SELECT = "SELECT amount FROM readings";
 
     @Test
-    @ExpectedToFail(value = "N201", withExceptions = AssertionError.class)
     void purgeThatWaitedAtAPausedNodeKeepsANewerQuery() {
         createQuery(SELECT);
         String pausedNode = script.listNodeNames().getLast();

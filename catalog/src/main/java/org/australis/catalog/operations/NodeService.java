@@ -26,8 +26,8 @@ import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.admin.NodeMethods.NodeDescription;
 import org.australis.protocol.admin.NodeMethods.NodeState;
-import org.australis.protocol.security.Principal;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.Caller;
 import org.australis.transport.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 
@@ -132,7 +132,7 @@ public final class NodeService {
                 .thenApply(_ -> reports);
     }
 
-    private CompletableFuture<NodeDescription> handleStateRequest(Principal caller, NodeMethods.StateRequest request) {
+    private CompletableFuture<NodeDescription> handleStateRequest(Caller caller, NodeMethods.StateRequest request) {
         ClusterConfig.Node node = config.getNode(request.node());
         return request.force()
                 ? fetchReports(Set.of(node.name()))
@@ -141,10 +141,11 @@ public final class NodeService {
     }
 
     private CompletableFuture<NodeDescription> setState(
-            Principal caller, ClusterConfig.Node node, NodeState state, boolean abandonsFragments) {
+            Caller caller, ClusterConfig.Node node, NodeState state, boolean abandonsFragments) {
         return synchronizeCatalog()
                 .thenCompose(snapshot -> {
-                    endpoint.authenticator().requireValidToken(caller.tokenHash());
+                    endpoint.authenticator()
+                            .requireValidToken(caller.principal().tokenHash());
                     String refusal = findRefusal(snapshot, describeNode(snapshot, node), state, abandonsFragments);
                     if (refusal != null) {
                         throw new AustralisException(
@@ -158,7 +159,7 @@ public final class NodeService {
                     } else {
                         transaction.put(NodeEntry.KIND, node.name(), new NodeEntry(node.name(), state));
                     }
-                    return catalog.commitTransaction(transaction);
+                    return caller.check().requireWaiting().thenCompose(_ -> catalog.commitTransaction(transaction));
                 })
                 .thenCompose(applied -> applied
                         ? CompletableFuture.completedFuture(describeNode(catalog.getReceivedState(), node))

@@ -8,8 +8,8 @@ import org.australis.catalog.Transaction;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.TokenMethods;
-import org.australis.protocol.security.Principal;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.Caller;
 import org.australis.transport.rpc.Rpc;
 
 /** Serves {@link TokenMethods}, and keeps the node's authenticator in line with its copy of the catalog. */
@@ -80,14 +80,15 @@ public final class TokenService {
     }
 
     /** Returns a catalog version that includes the change. It retries only after another change has succeeded. */
-    private CompletableFuture<Long> changeTokens(Principal caller, UnaryOperator<TokensEntry> change) {
+    private CompletableFuture<Long> changeTokens(Caller caller, UnaryOperator<TokensEntry> change) {
         return catalog.readCommittedState(SYNCHRONIZE_TIMEOUT_NANOS)
                 .thenCompose(snapshot -> {
-                    endpoint.authenticator().requireValidToken(caller.tokenHash());
+                    endpoint.authenticator()
+                            .requireValidToken(caller.principal().tokenHash());
                     Transaction transaction = Transaction.create();
                     transaction.requireUnchanged(snapshot, TokensEntry.KIND, TokensEntry.NAME);
                     transaction.put(TokensEntry.KIND, TokensEntry.NAME, change.apply(readEntry(snapshot)));
-                    return catalog.commitTransaction(transaction);
+                    return caller.check().requireWaiting().thenCompose(_ -> catalog.commitTransaction(transaction));
                 })
                 .thenCompose(applied -> applied
                         ? CompletableFuture.completedFuture(

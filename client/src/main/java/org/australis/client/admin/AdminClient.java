@@ -24,6 +24,7 @@ import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.admin.TokenMethods;
 import org.australis.protocol.security.Principal;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.CallerCheck;
 import org.australis.transport.rpc.HedgedCall;
 import org.australis.transport.rpc.RemoteScript;
 
@@ -40,13 +41,15 @@ public final class AdminClient {
     private final Endpoint endpoint;
     private final List<String> nodeNames;
     private final String tokenHash;
+    private final CallerCheck upstreamCheck;
 
     public AdminClient(Endpoint endpoint) {
-        this(endpoint, "");
+        this(endpoint, "", CallerCheck.LOCAL);
     }
 
-    /** Creates a client with which a node changes the catalog for the holder of a token, unless that has been revoked. */
-    public AdminClient(Endpoint endpoint, String tokenHash) {
+    /** Creates a client with which a node changes the catalog for the holder of a token, while that is valid and {@code upstreamCheck} passes. */
+    public AdminClient(Endpoint endpoint, String tokenHash, CallerCheck upstreamCheck) {
+        this.upstreamCheck = upstreamCheck;
         this.tokenHash = tokenHash;
         this.endpoint = endpoint;
         this.nodeNames = listNodesByPreference(endpoint);
@@ -55,15 +58,16 @@ public final class AdminClient {
     /** Runs statements. They are sent once: after UNAVAILABLE, any prefix of them may have taken effect. */
     public CompletableFuture<SqlResponse> executeSql(String sql) {
         return selectNode()
-                .thenCompose(node -> RemoteScript.execute(endpoint, node, AdminMethods.EXECUTE_SQL, sql, tokenHash));
+                .thenCompose(node ->
+                        RemoteScript.execute(endpoint, node, AdminMethods.EXECUTE_SQL, sql, tokenHash, upstreamCheck));
     }
 
     /** Loads a reference table. Loading the same rows again succeeds, so the caller may retry after UNAVAILABLE. */
     public CompletableFuture<SqlResponse> loadReferenceTable(String table, Batch rows) {
         ReferenceRows request = new ReferenceRows(table, BatchCodec.encode(rows), tokenHash);
         return selectNode()
-                .thenCompose(node ->
-                        endpoint.rpc().call(node, AdminMethods.LOAD_REFERENCE_TABLE, request, LOAD_TIMEOUT_NANOS));
+                .thenCompose(node -> endpoint.rpc()
+                        .call(node, AdminMethods.LOAD_REFERENCE_TABLE, request, LOAD_TIMEOUT_NANOS, upstreamCheck));
     }
 
     public CompletableFuture<TableDescription> describeTable(String table) {

@@ -2,8 +2,10 @@ package org.australis.ingest.streams;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -29,6 +31,10 @@ public final class StreamCoordinator {
     private final PartitionStore store;
     private final IntPredicate isSourceConnected;
     private final IntToLongFunction getRefusedTime;
+    /** The value of {@link #changeCount} after the last state change that named each stream. */
+    private final Map<String, Long> changeCountsByStream = new HashMap<>();
+
+    private long changeCount;
 
     public StreamCoordinator(Member member, IntPredicate isSourceConnected, IntToLongFunction getRefusedTime) {
         this.getRefusedTime = getRefusedTime;
@@ -114,18 +120,41 @@ public final class StreamCoordinator {
         return primary.awaitCommit().thenApply(_ -> result);
     }
 
+    public CompletableFuture<StreamMethods.StateVersion> getStateVersion() {
+        member.recordDemand();
+        return CompletableFuture.completedFuture(
+                new StreamMethods.StateVersion(getPrimary().getTerm(), changeCount));
+    }
+
     public CompletableFuture<StreamMethods.ClosedStreams> changeState(StreamMethods.StateRequest request) {
         if (request.state() != null) {
             member.recordDemand();
         }
         Primary primary = getPrimary();
         BitSet streams = findStreams(request.streams());
+        if (request.state() != null) {
+            admitChange(primary, request);
+        }
         if (request.state() == StreamState.CLOSED) {
             closeStreams(primary, store.getLogged(), streams);
         } else if (request.state() != null) {
             changePause(primary, streams, request.state() == StreamState.PAUSED);
         }
         return awaitClosedStreams(primary, request);
+    }
+
+    private void admitChange(Primary primary, StreamMethods.StateRequest request) {
+        StreamMethods.StateVersion version = request.version();
+        if (version == null
+                || !version.term().equals(primary.getTerm())
+                || request.streams().stream()
+                        .anyMatch(stream ->
+                                changeCountsByStream.getOrDefault(stream.name(), 0L) > version.changeCount())) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT, "the streams may have changed since " + version);
+        }
+        changeCount++;
+        request.streams().forEach(stream -> changeCountsByStream.put(stream.name(), changeCount));
     }
 
     public CompletableFuture<StreamMethods.ClosedStreams> listClosedStreams(StreamMethods.StateRequest request) {

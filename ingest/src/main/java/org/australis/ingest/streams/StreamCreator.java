@@ -27,6 +27,7 @@ import org.australis.ingest.replication.Probes;
 import org.australis.ingest.replication.ReplicaSetPlanner;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.CallerCheck;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ public final class StreamCreator {
     private final Catalog catalog;
     private final RegionTopology topology;
     private final PartitionCaller caller;
+    private final CallerCheck callerCheck;
     private final String tableName;
     private final List<NewStream> streams;
     private final CompletableFuture<List<TableEntry.Stream>> result = new CompletableFuture<>();
@@ -52,7 +54,13 @@ public final class StreamCreator {
     private int attemptCount;
 
     private StreamCreator(
-            Endpoint endpoint, Catalog catalog, RegionTopology topology, String tableName, List<NewStream> streams) {
+            Endpoint endpoint,
+            Catalog catalog,
+            RegionTopology topology,
+            String tableName,
+            List<NewStream> streams,
+            CallerCheck callerCheck) {
+        this.callerCheck = callerCheck;
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.topology = topology;
@@ -63,8 +71,13 @@ public final class StreamCreator {
 
     /** Completes when the catalog lists the streams. The primaries then add them to their logs, where they have not. */
     public static CompletableFuture<List<TableEntry.Stream>> createStreams(
-            Endpoint endpoint, Catalog catalog, RegionTopology topology, String table, List<NewStream> streams) {
-        StreamCreator creator = new StreamCreator(endpoint, catalog, topology, table, streams);
+            Endpoint endpoint,
+            Catalog catalog,
+            RegionTopology topology,
+            String table,
+            List<NewStream> streams,
+            CallerCheck callerCheck) {
+        StreamCreator creator = new StreamCreator(endpoint, catalog, topology, table, streams, callerCheck);
         creator.runAttempt();
         return creator.result.whenComplete((_, _) -> creator.resolveRemainingFences());
     }
@@ -92,7 +105,9 @@ public final class StreamCreator {
 
         StreamDefinitions.checkStreamCount(snapshot, streams.size());
         StreamDefinitions.checkNewStreams(endpoint.config(), table, streams);
-        return planPartitions(snapshot)
+        return callerCheck
+                .requireWaiting()
+                .thenCompose(_ -> planPartitions(snapshot))
                 .thenCompose(partitions ->
                         TableReaders.listQueries(snapshot, tableName).isEmpty()
                                 ? createWithoutReaders(snapshot, table, partitions)

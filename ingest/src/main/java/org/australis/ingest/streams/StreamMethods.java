@@ -7,6 +7,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.ingest.StreamState;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 
 /** The calls to the members of a partition. All are idempotent, and fail with UNAVAILABLE on the wrong member. */
@@ -22,6 +23,8 @@ public final class StreamMethods {
     public static final RpcMethod<FenceRequest, FenceResult> FENCE =
             new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
 
+    public static final RpcMethod<PartitionId, StateVersion> GET_STATE_VERSION =
+            new RpcMethod<>("ingest_get_state_version", PartitionId.class, StateVersion.class);
     public static final RpcMethod<StateRequest, ClosedStreams> CHANGE_STATE =
             new RpcMethod<>("ingest_change_state", StateRequest.class, ClosedStreams.class);
     public static final RpcMethod<StateRequest, ClosedStreams> LIST_CLOSED =
@@ -69,11 +72,19 @@ public final class StreamMethods {
      */
     public record FencedStream(TableEntry.Stream definition, boolean closed, long limit, long rowsEnd) {}
 
-    /** Changes the state of streams. With no state, it only waits until their creation is committed. */
+    /** A primary's term, and the number of state changes that it has accepted. */
+    public record StateVersion(Term term, long changeCount) {}
+
+    /**
+     * Changes the state of streams. With no state, it only waits until their creation is committed.
+     *
+     * @param version a change fails with CONFLICT if the term has changed, or another change has named one of {@code streams}, since then
+     */
     public record StateRequest(
             PartitionId id,
             List<TableEntry.Stream> streams,
-            @Nullable StreamState state) {}
+            @Nullable StreamState state,
+            @Nullable StateVersion version) {}
 
     /** The names of the requested streams that are closed. */
     public record ClosedStreams(List<String> names) {}

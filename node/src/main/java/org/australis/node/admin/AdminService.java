@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.australis.catalog.ReplicatedCatalog;
@@ -33,6 +34,7 @@ import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 import org.australis.transport.Endpoint;
 import org.australis.transport.MemoryBudget;
+import org.australis.transport.rpc.Caller;
 import org.australis.transport.rpc.HedgedCall;
 import org.australis.transport.rpc.RemoteScript;
 import org.australis.transport.rpc.Rpc;
@@ -56,6 +58,7 @@ public final class AdminService {
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
     private final ScriptRunner scriptRunner;
+    private final RecentScripts scripts;
 
     public AdminService(
             Endpoint endpoint,
@@ -64,6 +67,7 @@ public final class AdminService {
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
+        this.scripts = new RecentScripts(endpoint.scheduler());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
         this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, streams, statusFetcher);
     }
@@ -73,19 +77,14 @@ public final class AdminService {
         rpc.register(
                 AdminMethods.PING,
                 ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(catalog.isAvailable())));
-        RecentScripts scripts = new RecentScripts(endpoint.scheduler());
-        rpc.register(
-                AdminMethods.GET_SCRIPT_OUTCOME,
-                request -> CompletableFuture.completedFuture(scripts.getOutcome(request.requestId())));
         rpc.registerWithCaller(
-                AdminMethods.EXECUTE_SQL,
-                (caller, request) -> scripts.trackScript(
-                        request.requestId(),
-                        admitScript(request, _ -> executeSql(request, resolveTokenHash(caller, request.tokenHash())))));
-        rpc.register(
-                COORDINATE_SQL,
-                request -> scripts.trackScript(request.requestId(), admitScript(request, this::coordinateSql)));
-        rpc.registerWithCaller(AdminMethods.DESCRIBE_TABLE, this::describeTable);
+                AdminMethods.GET_SCRIPT_OUTCOME,
+                (caller, request) -> scripts.pollOutcome(request.requestId(), caller.check()));
+        rpc.registerWithCaller(
+                AdminMethods.EXECUTE_SQL, (caller, request) -> admitScript(caller, request, this::executeSql));
+        rpc.registerWithCaller(COORDINATE_SQL, (caller, request) -> admitScript(caller, request, this::coordinateSql));
+        rpc.registerWithCaller(
+                AdminMethods.DESCRIBE_TABLE, (caller, request) -> describeTable(caller.principal(), request));
         rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
         rpc.register(AdminMethods.DESCRIBE_VERSIONS, this::describeVersions);
         rpc.registerWithCaller(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
@@ -96,20 +95,25 @@ public final class AdminService {
     }
 
     private CompletableFuture<SqlResponse> admitScript(
-            SqlRequest request, Function<SqlRequest, CompletableFuture<SqlResponse>> runner) {
-        return budget.runWithBytes(
-                REQUEST_OVERHEAD_BYTES
-                        + (long) SCRIPT_BYTES_PER_CHARACTER * request.sql().length(),
-                () -> runner.apply(request));
+            Caller caller,
+            SqlRequest request,
+            BiFunction<SqlRequest, ScriptGuard, CompletableFuture<SqlResponse>> runner) {
+        String tokenHash = resolveTokenHash(caller.principal(), request.tokenHash());
+        return scripts.trackScript(
+                request.requestId(),
+                caller.check(),
+                check -> budget.runWithBytes(
+                        REQUEST_OVERHEAD_BYTES
+                                + (long) SCRIPT_BYTES_PER_CHARACTER
+                                        * request.sql().length(),
+                        () -> runner.apply(request, new ScriptGuard(endpoint, tokenHash, check))));
     }
 
-    private CompletableFuture<SqlResponse> coordinateSql(SqlRequest request) {
-        ScriptGuard guard = new ScriptGuard(endpoint, request.tokenHash());
+    private CompletableFuture<SqlResponse> coordinateSql(SqlRequest request, ScriptGuard guard) {
         return parseScript(request).thenCompose(statements -> scriptRunner.runScript(statements, guard));
     }
 
-    private CompletableFuture<SqlResponse> executeSql(SqlRequest request, String tokenHash) {
-        ScriptGuard guard = new ScriptGuard(endpoint, tokenHash);
+    private CompletableFuture<SqlResponse> executeSql(SqlRequest request, ScriptGuard guard) {
         return parseScript(request)
                 .thenCompose(statements -> statements.stream().noneMatch(ScriptRunner::needsCoordinator)
                         ? scriptRunner.runScript(statements, guard)
@@ -118,7 +122,12 @@ public final class AdminService {
                             return coordinator.equals(endpoint.name())
                                     ? scriptRunner.runScript(statements, guard)
                                     : RemoteScript.execute(
-                                            endpoint, coordinator, COORDINATE_SQL, request.sql(), tokenHash);
+                                            endpoint,
+                                            coordinator,
+                                            COORDINATE_SQL,
+                                            request.sql(),
+                                            guard.getTokenHash(),
+                                            guard.getCallerCheck());
                         }));
     }
 
@@ -148,13 +157,17 @@ public final class AdminService {
                 .exceptionally(error -> endpoint.name());
     }
 
-    private CompletableFuture<SqlResponse> loadReferenceTable(Principal caller, ReferenceRows request) {
+    private CompletableFuture<SqlResponse> loadReferenceTable(Caller caller, ReferenceRows request) {
         // The request, its JSON form in the draft, and the compressed entry.
         return budget.runWithBytes(
                 REQUEST_OVERHEAD_BYTES + 4L * request.batch().length,
                 () -> committer.commitDraft(draft -> {
-                    endpoint.authenticator().requireValidToken(resolveTokenHash(caller, request.tokenHash()));
-                    return endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft));
+                    endpoint.authenticator()
+                            .requireValidToken(resolveTokenHash(caller.principal(), request.tokenHash()));
+                    return endpoint.scheduler()
+                            .offload(() -> ReferenceTableLoader.loadTable(request, draft))
+                            .thenCompose(
+                                    response -> caller.check().requireWaiting().thenApply(_ -> response));
                 }));
     }
 

@@ -1,14 +1,16 @@
 package org.australis.node.admin;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.ScriptOutcome;
 import org.australis.protocol.admin.AdminMethods.SqlResponse;
+import org.australis.transport.rpc.CallerCheck;
 
 /** The outcomes of this node's running and recent scripts, for callers whose connection failed meanwhile. */
 final class RecentScripts {
@@ -20,7 +22,7 @@ final class RecentScripts {
     private record RetainedOutcome(ScriptOutcome outcome, long byteCount, Scheduler.Timer timer) {}
 
     private final Scheduler scheduler;
-    private final Set<Long> runningIds = new HashSet<>();
+    private final Map<Long, ScriptCaller> runningCallersById = new HashMap<>();
     private final LinkedHashMap<Long, RetainedOutcome> outcomesById = new LinkedHashMap<>();
     private long retainedBytes;
 
@@ -28,9 +30,12 @@ final class RecentScripts {
         this.scheduler = scheduler;
     }
 
-    /** Records the outcome of {@code response}, and returns it. */
-    CompletableFuture<SqlResponse> trackScript(long requestId, CompletableFuture<SqlResponse> response) {
-        runningIds.add(requestId);
+    /** Starts a script with {@code runner}, records its outcome, and returns it. */
+    CompletableFuture<SqlResponse> trackScript(
+            long requestId, CallerCheck requestCheck, Function<CallerCheck, CompletableFuture<SqlResponse>> runner) {
+        ScriptCaller caller = new ScriptCaller(scheduler, requestCheck);
+        CompletableFuture<SqlResponse> response = runner.apply(caller);
+        runningCallersById.put(requestId, caller);
         Futures.addCallbacks(
                 response,
                 value -> recordOutcome(requestId, new ScriptOutcome.Succeeded(value)),
@@ -39,8 +44,15 @@ final class RecentScripts {
         return response;
     }
 
-    ScriptOutcome getOutcome(long requestId) {
-        if (runningIds.contains(requestId)) {
+    CompletableFuture<ScriptOutcome> pollOutcome(long requestId, CallerCheck pollCheck) {
+        ScriptCaller caller = runningCallersById.get(requestId);
+        return caller == null
+                ? CompletableFuture.completedFuture(getOutcome(requestId))
+                : caller.resolveChecks(pollCheck).thenApply(_ -> getOutcome(requestId));
+    }
+
+    private ScriptOutcome getOutcome(long requestId) {
+        if (runningCallersById.containsKey(requestId)) {
             return new ScriptOutcome.Running();
         }
         RetainedOutcome retained = outcomesById.get(requestId);
@@ -48,7 +60,7 @@ final class RecentScripts {
     }
 
     private void recordOutcome(long requestId, ScriptOutcome outcome) {
-        runningIds.remove(requestId);
+        runningCallersById.remove(requestId);
         removeOutcome(requestId);
         long byteCount = outcome instanceof ScriptOutcome.Succeeded(SqlResponse response)
                 ? StatementResults.estimateBytes(response.results())

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
@@ -13,11 +14,14 @@ import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Clock;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.sql.statement.Statement;
 import org.australis.transport.Authenticator;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.CallerCheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,21 +32,33 @@ final class ScriptGuard {
     /** Less than the time for which the caller of a silent node waits. */
     private static final long START_TIMEOUT_NANOS = 25 * Timestamps.SECOND;
 
-    private record Target(CatalogKind<?> kind, String name) {}
+    private static final long INITIAL_CHECK_TIMEOUT_NANOS = Timestamps.SECOND;
 
-    private record EditResult<T>(T value, CatalogSnapshot snapshot) {}
+    private record Target(CatalogKind<?> kind, String name) {}
 
     private final Authenticator authenticator;
     private final String tokenHash;
+    private final CallerCheck callerCheck;
+    private final Scheduler scheduler;
     private final Clock clock;
     private final long arrivalNanos;
     private final Map<Target, List<Object>> identitiesByTarget = new HashMap<>();
 
-    ScriptGuard(Endpoint endpoint, String tokenHash) {
+    ScriptGuard(Endpoint endpoint, String tokenHash, CallerCheck callerCheck) {
+        this.callerCheck = callerCheck;
         this.tokenHash = tokenHash;
         authenticator = endpoint.authenticator();
+        scheduler = endpoint.scheduler();
         clock = endpoint.environment().clock();
         arrivalNanos = clock.monotonicNanos();
+    }
+
+    String getTokenHash() {
+        return tokenHash;
+    }
+
+    CallerCheck getCallerCheck() {
+        return callerCheck;
     }
 
     static boolean changesExistingEntry(Statement statement) {
@@ -78,19 +94,41 @@ final class ScriptGuard {
         }
     }
 
-    /** As {@link DraftCommitter#commitDraft}, but fails with CONFLICT if another script has changed a target of {@code statements}. */
+    /**
+     * As {@link DraftCommitter#commitDraft}, but fails with CONFLICT if another script has changed a target of {@code statements},
+     * and with UNAVAILABLE if the client gave up before the draft read the catalog.
+     */
     <T> CompletableFuture<T> commitDraft(
             DraftCommitter committer, List<Statement> statements, Function<CatalogDraft, CompletableFuture<T>> editor) {
+        return commitDraft(committer, statements, editor, INITIAL_CHECK_TIMEOUT_NANOS);
+    }
+
+    /** A draft whose client is silent for {@code checkTimeoutNanos} leaves the committer's queue, and starts again when the client answers. */
+    private <T> CompletableFuture<T> commitDraft(
+            DraftCommitter committer,
+            List<Statement> statements,
+            Function<CatalogDraft, CompletableFuture<T>> editor,
+            long checkTimeoutNanos) {
         return committer
-                .commitDraft(draft -> {
+                .<Supplier<CompletableFuture<T>>>commitDraft(draft -> {
                     requireValidToken();
                     statements.forEach(statement -> requireSameTarget(statement, draft.getSnapshot()));
-                    return editor.apply(draft).thenApply(value -> new EditResult<>(value, draft.getSnapshot()));
+                    CompletableFuture<Void> check = callerCheck.requireWaiting();
+                    return Futures.setTimeout(
+                                    check.thenApply(_ -> true), scheduler, checkTimeoutNanos, "the client is silent")
+                            .exceptionally(_ -> false)
+                            .thenCompose(hasPassed -> {
+                                if (!hasPassed) {
+                                    return CompletableFuture.completedFuture(() -> check.thenCompose(
+                                            _ -> commitDraft(committer, statements, editor, 2 * checkTimeoutNanos)));
+                                }
+                                return editor.apply(draft).thenApply(value -> () -> {
+                                    recordTargets(statements, draft.getSnapshot());
+                                    return CompletableFuture.completedFuture(value);
+                                });
+                            });
                 })
-                .thenApply(result -> {
-                    recordTargets(statements, result.snapshot());
-                    return result.value();
-                });
+                .thenCompose(Supplier::get);
     }
 
     private void requireSameTarget(Statement statement, CatalogSnapshot snapshot) {

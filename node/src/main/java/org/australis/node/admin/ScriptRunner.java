@@ -36,7 +36,7 @@ final class ScriptRunner {
     private final RegionTopology topology;
     private final ListingAdmission listingAdmission;
     private final SchemaStatements schemaStatements;
-    private final StreamStatements streamStatements;
+    private final StreamAdministration streams;
     private final long measurementDeadlineNanos;
 
     ScriptRunner(
@@ -50,7 +50,7 @@ final class ScriptRunner {
         this.listingAdmission = new ListingAdmission(catalog, "the scripts with SHOW");
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, streams, statusFetcher);
-        this.streamStatements = new StreamStatements(endpoint.config(), catalog, streams);
+        this.streams = streams;
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
     }
 
@@ -130,6 +130,8 @@ final class ScriptRunner {
     }
 
     private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group, ScriptGuard guard) {
+        StreamStatements streamStatements =
+                new StreamStatements(endpoint.config(), catalog, streams.withCallerCheck(guard.getCallerCheck()));
         return switch (group.getFirst()) {
             case Statement.CreateStream _ ->
                 readAuthorizedState(guard)

@@ -8,6 +8,7 @@ import static org.australis.node.admin.AdminFixture.CREATE_TABLE;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
@@ -99,10 +100,27 @@ class AdminServiceTest {
     }
 
     @Test
-    void statementIsNotRepeatedWhenItsNodeDies() {
+    void statementDoesNotRunAfterItsNodeHasDied() {
         cluster.world.runFor(5 * SECOND);
         CompletableFuture<AdminMethods.SqlResponse> response = cluster.client.executeSql(CREATE_TABLE);
         cluster.world.runFor(100 * Timestamps.MILLISECOND);
+        List.of("r12-n01", "r12-n02")
+                .forEach(node -> cluster.world.getProcess(node).powerOff());
+        assertErrorCode(() -> cluster.await(response), Code.UNAVAILABLE);
+        assertThat(cluster.listFirstColumn("SHOW TABLES")).isEmpty();
+    }
+
+    @Test
+    void statementIsNotRepeatedWhenItsNodeDies() {
+        cluster.world.runFor(5 * SECOND);
+        CompletableFuture<AdminMethods.SqlResponse> response = cluster.client.executeSql(CREATE_TABLE);
+        cluster.world.runUntil(
+                () -> !cluster.getNode("r01-n01")
+                        .getCatalog()
+                        .getSnapshot()
+                        .list(TableEntry.KIND)
+                        .isEmpty(),
+                5 * SECOND);
         List.of("r12-n01", "r12-n02")
                 .forEach(node -> cluster.world.getProcess(node).powerOff());
         assertErrorCode(() -> cluster.await(response), Code.UNAVAILABLE);

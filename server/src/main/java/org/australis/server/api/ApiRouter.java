@@ -149,7 +149,7 @@ public final class ApiRouter implements HttpHandler {
         } catch (CharacterCodingException _) {
             throw AustralisException.invalid("the SQL text is not valid UTF-8");
         }
-        exchange.respondWithJson(node.runAsPrincipal(exchange.getPrincipal(), admin -> admin.executeSql(sql)));
+        exchange.respondWithJson(node.runAsPrincipal(exchange, admin -> admin.executeSql(sql)));
     }
 
     private void sendStatus(HttpExchange exchange, String query) {

@@ -18,7 +18,9 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.node.ClusterNode;
 import org.australis.protocol.security.Principal;
 import org.australis.runtime.ProcessEnvironment;
+import org.australis.server.http.HttpExchange;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.CallerCheck;
 
 /** What the HTTP API asks of its own node. Each method blocks until the event loop has answered. */
 public record LocalNode(
@@ -50,10 +52,18 @@ public record LocalNode(
         }
     }
 
-    /** Runs a change for {@code principal}. It fails if the catalog shows a revocation that this node has not received. */
-    <T> T runAsPrincipal(Principal principal, Function<AdminClient, CompletableFuture<T>> change) {
+    /** Runs a change for the client of {@code exchange}. It fails if that disconnects, or if the catalog shows a revocation that this node has not received. */
+    <T> T runAsPrincipal(HttpExchange exchange, Function<AdminClient, CompletableFuture<T>> change) {
+        CallerCheck check = () -> {
+            CompletableFuture<Boolean> result = new CompletableFuture<>();
+            var _ = exchange.isClientWaiting()
+                    .exceptionally(_ -> false)
+                    .thenCompose(waiting -> process.compute(() -> result.complete(waiting)));
+            return result;
+        };
         try {
-            return process.submit(() -> change.apply(new AdminClient(endpoint, principal.tokenHash())))
+            return process.submit(() -> change.apply(
+                            new AdminClient(endpoint, exchange.getPrincipal().tokenHash(), check)))
                     .join();
         } catch (CompletionException exception) {
             throw Futures.unwrapError(exception);

@@ -65,7 +65,7 @@ final class TableHandler {
                     "'" + definition.name() + "' is not a reference table; send segments to it");
         }
         Batch rows = RequestParser.parseReferenceRows(definition, exchange.getBody(), exchange::reserveMemory);
-        node.runAsPrincipal(exchange.getPrincipal(), admin -> admin.loadReferenceTable(definition.name(), rows));
+        node.runAsPrincipal(exchange, admin -> admin.loadReferenceTable(definition.name(), rows));
         exchange.respondWithJson(Map.of("row_count", rows.rowCount()));
     }
 

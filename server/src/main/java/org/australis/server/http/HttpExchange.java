@@ -3,6 +3,7 @@ package org.australis.server.http;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -19,6 +20,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
@@ -41,7 +43,7 @@ public final class HttpExchange {
     private final Principal principal;
     private final byte[] body;
     private final MemoryBudget.Reservation reservation;
-    private boolean responseStarted;
+    private volatile boolean responseStarted;
     private ChannelFuture lastWrite;
     private long writeDeadlineNanos;
 
@@ -91,6 +93,21 @@ public final class HttpExchange {
 
     public byte[] getBody() {
         return body;
+    }
+
+    /** Completes with whether the client still waits for the response. Any thread may call it. */
+    public CompletableFuture<Boolean> isClientWaiting() {
+        ChannelHandlerContext context = channel.pipeline().context(DisconnectDetector.class);
+        CompletableFuture<Boolean> notWaiting = CompletableFuture.completedFuture(false);
+        // A closed channel has no handlers.
+        return context == null
+                ? notWaiting
+                : DisconnectDetector.pollSocket(context)
+                        .thenComposeAsync(
+                                _ -> responseStarted
+                                        ? notWaiting
+                                        : ((DisconnectDetector) context.handler()).isConnected(context),
+                                context.executor());
     }
 
     /** Declares what the handler holds besides the body. Throws UNAVAILABLE if the node cannot spare it. */

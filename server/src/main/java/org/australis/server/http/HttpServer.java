@@ -93,6 +93,7 @@ public final class HttpServer implements AutoCloseable {
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(READ_TIMEOUT_SECONDS, 0, 0),
+                        new DisconnectDetector(),
                         new HttpServerCodec(limits),
                         new FlowControlHandler(),
                         new RequestReader(

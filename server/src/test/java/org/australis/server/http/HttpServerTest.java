@@ -34,6 +34,7 @@ class HttpServerTest {
     private final Semaphore startedRequests = new Semaphore(0);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final CompletableFuture<IOException> streamFailure = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> clientWaiting = new CompletableFuture<>();
     private final Authenticator authenticator = createAuthenticator();
     private final HttpServer server = HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port), null, authenticator, new HttpHandler() {
@@ -101,6 +102,25 @@ class HttpServerTest {
             assertThat(readAll(socket))
                     .containsSubsequence("200 OK", "true", "200 OK")
                     .endsWith("two");
+        }
+    }
+
+    @Test
+    void detectsAClientThatHasClosedItsConnection() throws IOException {
+        send("GET /check HTTP/1.1\r\n" + LAST_HEADERS).close();
+        release.complete(null);
+
+        assertThat(clientWaiting.join()).isFalse();
+    }
+
+    @Test
+    void halfClosedClientCountsAsWaiting() throws IOException {
+        try (Socket socket = send("GET /check HTTP/1.1\r\n" + LAST_HEADERS)) {
+            socket.shutdownOutput();
+            release.complete(null);
+
+            assertThat(readAll(socket)).startsWith("HTTP/1.1 200 OK");
+            assertThat(clientWaiting.join()).isTrue();
         }
     }
 
@@ -194,6 +214,11 @@ class HttpServerTest {
             case "/echo" -> exchange.respond("text/plain", exchange.getBody());
             case "/conflict" -> throw new AustralisException(AustralisException.Code.CONFLICT, "different rows");
             case "/endless" -> writeEndlessStream(exchange);
+            case "/check" -> {
+                release.join();
+                clientWaiting.complete(exchange.isClientWaiting().join());
+                exchange.respondWithJson(true);
+            }
             case "/wait" -> {
                 release.join();
                 exchange.respondWithJson(true);

@@ -20,14 +20,16 @@ public final class RemoteScript {
     private static final long SCRIPT_TIMEOUT_NANOS = 600 * Timestamps.SECOND;
     private static final long POLL_PERIOD_NANOS = 500 * Timestamps.MILLISECOND;
     private static final long POLL_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
-    private static final long CONTACT_TIMEOUT_NANOS = 30 * Timestamps.SECOND;
+    public static final long CONTACT_TIMEOUT_NANOS = 30 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final String nodeName;
+    private final CallerCheck upstreamCheck;
     private final long requestId;
     private final CompletableFuture<SqlResponse> result = new CompletableFuture<>();
 
-    private RemoteScript(Endpoint endpoint, String nodeName) {
+    private RemoteScript(Endpoint endpoint, String nodeName, CallerCheck upstreamCheck) {
+        this.upstreamCheck = upstreamCheck;
         this.endpoint = endpoint;
         this.nodeName = nodeName;
         this.requestId = endpoint.environment().random().nextLong();
@@ -35,7 +37,7 @@ public final class RemoteScript {
 
     public static CompletableFuture<SqlResponse> execute(
             Endpoint endpoint, String nodeName, RpcMethod<SqlRequest, SqlResponse> method, String sql) {
-        return execute(endpoint, nodeName, method, sql, "");
+        return execute(endpoint, nodeName, method, sql, "", CallerCheck.LOCAL);
     }
 
     /** Sends a script for the client whose token has {@code tokenHash}. */
@@ -44,11 +46,17 @@ public final class RemoteScript {
             String nodeName,
             RpcMethod<SqlRequest, SqlResponse> method,
             String sql,
-            String tokenHash) {
-        RemoteScript script = new RemoteScript(endpoint, nodeName);
+            String tokenHash,
+            CallerCheck upstreamCheck) {
+        RemoteScript script = new RemoteScript(endpoint, nodeName, upstreamCheck);
         Futures.addCallbacks(
                 endpoint.rpc()
-                        .call(nodeName, method, new SqlRequest(script.requestId, sql, tokenHash), SCRIPT_TIMEOUT_NANOS),
+                        .call(
+                                nodeName,
+                                method,
+                                new SqlRequest(script.requestId, sql, tokenHash),
+                                SCRIPT_TIMEOUT_NANOS,
+                                upstreamCheck),
                 script.result::complete,
                 error -> {
                     if (error.code() == AustralisException.Code.UNAVAILABLE) {
@@ -71,7 +79,8 @@ public final class RemoteScript {
                                 nodeName,
                                 AdminMethods.GET_SCRIPT_OUTCOME,
                                 new OutcomeRequest(requestId),
-                                POLL_TIMEOUT_NANOS),
+                                POLL_TIMEOUT_NANOS,
+                                upstreamCheck),
                 this::handleOutcome,
                 error -> schedulePoll(lastContactNanos));
     }

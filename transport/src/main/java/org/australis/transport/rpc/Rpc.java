@@ -4,7 +4,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.australis.protocol.RpcMethod;
-import org.australis.protocol.security.Principal;
 
 /** Calls methods of nodes, and serves the local ones. Futures complete on the event loop. */
 public interface Rpc {
@@ -12,10 +11,16 @@ public interface Rpc {
      * Sends a request at most once. The future fails with the handler's {@code AustralisException}, or with UNAVAILABLE
      * if no response arrives within the timeout.
      */
-    <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos);
+    default <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        return call(nodeName, method, request, timeoutNanos, CallerCheck.LOCAL);
+    }
+
+    /** Forwards a client's request. The handler's {@link CallerCheck} passes only if {@code upstreamCheck} does too. */
+    <Q, R> CompletableFuture<R> call(
+            String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos, CallerCheck upstreamCheck);
 
     <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
 
     /** Like {@link #register}, for a response that depends on the caller. */
-    <Q, R> void registerWithCaller(RpcMethod<Q, R> method, BiFunction<Principal, Q, CompletableFuture<R>> handler);
+    <Q, R> void registerWithCaller(RpcMethod<Q, R> method, BiFunction<Caller, Q, CompletableFuture<R>> handler);
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
@@ -26,7 +27,12 @@ final class RpcChannel implements SessionHandler {
 
     static final int MAX_RESPONSE_BYTES = Session.MAX_MESSAGE_BYTES - HEADER_BYTES;
 
-    private record Call<R>(RpcMethod<?, R> method, byte[] body, CompletableFuture<R> result, Scheduler.Timer timer) {
+    private record Call<R>(
+            RpcMethod<?, R> method,
+            byte[] body,
+            CompletableFuture<R> result,
+            Scheduler.Timer timer,
+            CallerCheck upstreamCheck) {
         void complete(byte[] response) {
             try {
                 result.complete(Json.decode(response, method.responseType()));
@@ -45,6 +51,7 @@ final class RpcChannel implements SessionHandler {
 
     private Scheduler.@Nullable Timer idleTimer;
     private long nextCallId;
+    private long openCount;
 
     RpcChannel(Messenger messenger, Scheduler scheduler, String nodeName, int maxMessageBytes, Runnable closeListener) {
         maxRequestBytes = maxMessageBytes - HEADER_BYTES;
@@ -53,7 +60,8 @@ final class RpcChannel implements SessionHandler {
         session = messenger.connect(nodeName, Service.RPC, TrafficClass.CONTROL, this);
     }
 
-    <R> CompletableFuture<R> call(RpcMethod<?, R> method, Object request, long timeoutNanos) {
+    <R> CompletableFuture<R> call(
+            RpcMethod<?, R> method, Object request, long timeoutNanos, CallerCheck upstreamCheck) {
         byte[] body = Json.encode(request);
         if (body.length > maxRequestBytes) {
             scheduleCloseIfIdle();
@@ -64,7 +72,7 @@ final class RpcChannel implements SessionHandler {
         Scheduler.Timer timer = scheduler.schedule(
                 timeoutNanos,
                 () -> failAsUnavailable(callId, "no response within " + timeoutNanos / Timestamps.MILLISECOND + " ms"));
-        Call<R> call = new Call<>(method, body, new CompletableFuture<>(), timer);
+        Call<R> call = new Call<>(method, body, new CompletableFuture<>(), timer, upstreamCheck);
         calls.put(callId, call);
         sendRequest(callId, call);
         return call.result();
@@ -78,19 +86,44 @@ final class RpcChannel implements SessionHandler {
 
     @Override
     public void onOpen(Session session) {
+        openCount++;
         calls.forEach(this::sendRequest);
     }
 
     @Override
     public void onMessage(Session session, WireReader message) {
         long callId = message.readVarLong();
-        if (message.readBoolean()) {
-            byte[] response = message.readBytes();
-            finishCall(callId, call -> call.complete(response));
+        switch (message.readEnum(ResponseType.values())) {
+            case RESULT -> {
+                byte[] response = message.readBytes();
+                finishCall(callId, call -> call.complete(response));
+            }
+            case ERROR ->
+                fail(
+                        callId,
+                        new AustralisException(
+                                message.readEnum(AustralisException.Code.values()), message.readString()));
+            case CALLER_CHECK -> answerCheck(callId, message.readVarLong());
+        }
+    }
+
+    private void answerCheck(long callId, long checkId) {
+        Call<?> call = calls.get(callId);
+        long initialOpenCount = openCount;
+        Consumer<Boolean> sender = waiting -> {
+            // The ids of checks start again in a new session.
+            if (openCount == initialOpenCount) {
+                session.send(writer -> {
+                    writer.writeVarLong(checkId);
+                    writer.writeString("");
+                    writer.writeBoolean(waiting);
+                });
+            }
+        };
+        if (call == null) {
+            sender.accept(false);
         } else {
-            fail(
-                    callId,
-                    new AustralisException(message.readEnum(AustralisException.Code.values()), message.readString()));
+            Futures.addCallbacks(call.upstreamCheck().isWaiting(), sender, _ -> sender.accept(false));
         }
     }
 

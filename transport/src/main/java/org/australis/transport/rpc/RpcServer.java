@@ -1,6 +1,7 @@
 package org.australis.transport.rpc;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -8,30 +9,35 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.RpcMethod;
-import org.australis.protocol.security.Principal;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Dispatches the requests of all accepted RPC sessions to the registered handlers. */
-final class RpcServer implements SessionHandler {
+final class RpcServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
+    /** A forwarding node may first wait for its own client to reconnect. */
+    private static final long CHECK_TIMEOUT_NANOS = 2 * RemoteScript.CONTACT_TIMEOUT_NANOS;
 
-    private record Registration(RpcMethod<?, ?> method, BiFunction<Principal, byte[], CompletableFuture<?>> handler) {}
+    private record Registration(RpcMethod<?, ?> method, BiFunction<Caller, byte[], CompletableFuture<?>> handler) {}
 
+    private final Scheduler scheduler;
     private final Consumer<Throwable> failureListener;
     private final Map<String, Registration> registrations = new HashMap<>();
 
-    RpcServer(Consumer<Throwable> failureListener) {
+    RpcServer(Scheduler scheduler, Consumer<Throwable> failureListener) {
+        this.scheduler = scheduler;
         this.failureListener = failureListener;
     }
 
-    <Q, R> void register(RpcMethod<Q, R> method, BiFunction<Principal, Q, CompletableFuture<R>> handler) {
+    <Q, R> void register(RpcMethod<Q, R> method, BiFunction<Caller, Q, CompletableFuture<R>> handler) {
         Registration registration = new Registration(
                 method, (caller, body) -> handler.apply(caller, Json.decode(body, method.requestType())));
         if (registrations.putIfAbsent(method.name(), registration) != null) {
@@ -43,26 +49,72 @@ final class RpcServer implements SessionHandler {
         return registrations.keySet().stream().sorted().toList();
     }
 
-    @Override
-    public void onMessage(Session session, WireReader message) {
-        long callId = message.readVarLong();
-        String methodName = message.readString();
-        invokeHandler(session.getPrincipal(), methodName, message.readBytes())
-                .thenAccept(response -> sendResponse(session, callId, methodName, Json.encode(response)))
-                .exceptionally(failure -> {
-                    sendError(session, callId, convertFailure(methodName, failure));
-                    return null;
-                });
+    SessionHandler createSessionHandler() {
+        return new AcceptedSession();
     }
 
-    private CompletableFuture<?> invokeHandler(Principal caller, String methodName, byte[] body) {
+    private final class AcceptedSession implements SessionHandler {
+        private final Map<Long, CompletableFuture<Boolean>> checksById = new LinkedHashMap<>();
+        private long nextCheckId;
+        private boolean isClosed;
+
+        @Override
+        public void onMessage(Session session, WireReader message) {
+            long callId = message.readVarLong();
+            String methodName = message.readString();
+            if (methodName.isEmpty()) {
+                boolean waiting = message.readBoolean();
+                CompletableFuture<Boolean> check = checksById.remove(callId);
+                if (check != null) {
+                    check.complete(waiting);
+                }
+                return;
+            }
+            Caller caller = new Caller(session.getPrincipal(), () -> checkCaller(session, callId));
+            invokeHandler(caller, methodName, message.readBytes())
+                    .thenAccept(response -> sendResponse(session, callId, methodName, Json.encode(response)))
+                    .exceptionally(failure -> {
+                        sendError(session, callId, convertFailure(methodName, failure));
+                        return null;
+                    });
+        }
+
+        @Override
+        public void onClose(Session session) {
+            isClosed = true;
+            checksById.values().forEach(check -> check.completeExceptionally(createClosedError()));
+            checksById.clear();
+        }
+
+        private CompletableFuture<Boolean> checkCaller(Session session, long callId) {
+            if (isClosed || !session.isOpen()) {
+                return CompletableFuture.failedFuture(createClosedError());
+            }
+            long checkId = nextCheckId++;
+            CompletableFuture<Boolean> check = new CompletableFuture<>();
+            checksById.put(checkId, check);
+            session.send(writer -> {
+                writer.writeVarLong(callId);
+                writer.writeEnum(ResponseType.CALLER_CHECK);
+                writer.writeVarLong(checkId);
+            });
+            return Futures.setTimeout(
+                    check, scheduler, CHECK_TIMEOUT_NANOS, "the client did not confirm that it waits for the response");
+        }
+    }
+
+    private static AustralisException createClosedError() {
+        return new AustralisException(AustralisException.Code.UNAVAILABLE, "the client's connection has closed");
+    }
+
+    private CompletableFuture<?> invokeHandler(Caller caller, String methodName, byte[] body) {
         Registration registration = registrations.get(methodName);
         if (registration == null) {
             return CompletableFuture.failedFuture(new AustralisException(
                     AustralisException.Code.NOT_FOUND, "the node has no method '" + methodName + "'"));
         }
         try {
-            caller.requirePermission(registration.method().permission(), methodName);
+            caller.principal().requirePermission(registration.method().permission(), methodName);
             return registration.handler().apply(caller, body);
         } catch (RuntimeException exception) {
             return CompletableFuture.failedFuture(exception);
@@ -92,7 +144,7 @@ final class RpcServer implements SessionHandler {
         }
         session.send(writer -> {
             writer.writeVarLong(callId);
-            writer.writeBoolean(true);
+            writer.writeEnum(ResponseType.RESULT);
             writer.writeBytes(body);
         });
     }
@@ -100,7 +152,7 @@ final class RpcServer implements SessionHandler {
     private static void sendError(Session session, long callId, AustralisException error) {
         session.send(writer -> {
             writer.writeVarLong(callId);
-            writer.writeBoolean(false);
+            writer.writeEnum(ResponseType.ERROR);
             writer.writeEnum(error.code());
             writer.writeString(String.valueOf(error.getMessage()));
         });

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.australis.core.io.Scheduler;
 import org.australis.protocol.RpcMethod;
-import org.australis.protocol.security.Principal;
 import org.australis.transport.session.Messenger;
 import org.australis.transport.session.Service;
 
@@ -32,16 +31,17 @@ public final class SessionRpc implements Rpc {
         this.maxMessageBytes = maxMessageBytes;
         this.messenger = messenger;
         this.scheduler = scheduler;
-        server = new RpcServer(failureListener);
-        messenger.listen(Service.RPC, session -> server);
+        server = new RpcServer(scheduler, failureListener);
+        messenger.listen(Service.RPC, _ -> server.createSessionHandler());
     }
 
     @Override
-    public <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+    public <Q, R> CompletableFuture<R> call(
+            String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos, CallerCheck upstreamCheck) {
         return channels.computeIfAbsent(
                         nodeName,
                         key -> new RpcChannel(messenger, scheduler, key, maxMessageBytes, () -> channels.remove(key)))
-                .call(method, request, timeoutNanos);
+                .call(method, request, timeoutNanos, upstreamCheck);
     }
 
     /** Returns the names of the registered methods, in order. */
@@ -55,8 +55,7 @@ public final class SessionRpc implements Rpc {
     }
 
     @Override
-    public <Q, R> void registerWithCaller(
-            RpcMethod<Q, R> method, BiFunction<Principal, Q, CompletableFuture<R>> handler) {
+    public <Q, R> void registerWithCaller(RpcMethod<Q, R> method, BiFunction<Caller, Q, CompletableFuture<R>> handler) {
         server.register(method, handler);
     }
 }
