@@ -102,10 +102,33 @@ test("a malformed address replaces the page by an error", async (context) => {
   assert.equal(await page.locator(".badge").count(), 0);
 });
 
-test("K16, expected to fail: the badge follows the status events", async (context) => {
+test("the badge follows the status events", async (context) => {
   const events = ['{"type":"status","state":"tentative"}\n', formatEvent("tentative", 60, ['{"a":7}'])];
   const { page } = await openPage(context, { events });
   await waitForCell(page, "7");
-  const state = await page.locator("section[aria-label=q] .badge").innerText();
-  assert.throws(() => assert.equal(state, "tentative"), assert.AssertionError);
+  assert.equal(await page.locator("section[aria-label=q] .badge").innerText(), "tentative");
+});
+
+test("rows of an hour ago are shown", async (context) => {
+  const events = [formatEvent("stable", -3600, ['{"a":"old"}']), formatEvent("stable", 59, ['{"a":"new"}'])];
+  const { page } = await openPage(context, { events });
+  await waitForCell(page, "old");
+  await waitForCell(page, "new");
+});
+
+test("an error moves the cursor to its position", async (context) => {
+  const { page } = await openPage(context, { sqlError: "line 2, column 6: syntax error" }, "#/sql");
+  await page.getByLabel("Statements").fill("SHOW VIEWS;\nSHOW TABELS");
+  await page.getByRole("button", { name: "Run" }).click();
+  await page.getByText("syntax error").waitFor();
+  assert.equal(await page.getByLabel("Statements").evaluate((editor) => editor.selectionStart), 17);
+});
+
+test("eight query tabs of one node all get rows", async (context) => {
+  const node = await startFakeNode(context, { events: [formatEvent("stable", 50, ['{"a":7}'])] });
+  const profile = await browser.newContext();
+  context.after(() => profile.close());
+  for (let tab = 0; tab < 8; tab++) {
+    await waitForCell(await openConsole(profile, `${node.url}/#/queries/q`, "token"), "7");
+  }
 });

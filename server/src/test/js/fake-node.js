@@ -28,13 +28,16 @@ export async function startFakeNode(context, fields) {
       response.setHeader("Content-Type", contentType).end(readFileSync(new URL(fileName, FILES)));
     } else if (pathname.endsWith("/status")) {
       response.end(JSON.stringify(createStatus(node)));
+    } else if (pathname === "/v1/sql") {
+      response.writeHead(400).end(JSON.stringify({ code: "invalid", message: node.sqlError }));
     } else if (!pathname.endsWith("/events")) {
       response.end(JSON.stringify({ first_id: node.firstId }));
     } else if (node.isTrimmed && searchParams.has("from")) {
       response.writeHead(404).end(JSON.stringify({ code: "not_found", message: "the record has expired" }));
     } else {
       node.starts.push(searchParams.get("from"));
-      response.write(node.events.join(""));
+      const from = searchParams.get("from") ?? "";
+      response.write(node.events.filter((event) => (JSON.parse(event).to ?? "9999") > from).join(""));
       if (node.events.at(-1)?.includes('"to":null')) {
         response.end();
       }

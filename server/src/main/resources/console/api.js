@@ -45,11 +45,15 @@ export async function sendRequest(path, options) {
 export async function* readEvents(path, signal) {
   const reader = (await sendRequest(path, { signal })).body?.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = "";
-  for (let chunk = await reader?.read(); chunk?.value !== undefined; chunk = await reader?.read()) {
-    const lines = chunk.value.split("\n");
-    lines[0] = partialLine + lines[0];
-    partialLine = lines.pop() ?? "";
-    yield* lines.map(parseKeepingDigits);
+  try {
+    for (let chunk = await reader?.read(); chunk?.value !== undefined; chunk = await reader?.read()) {
+      const lines = chunk.value.split("\n");
+      lines[0] = partialLine + lines[0];
+      partialLine = lines.pop() ?? "";
+      yield* lines.map(parseKeepingDigits);
+    }
+  } finally {
+    await reader?.cancel();
   }
 }
 

@@ -1,37 +1,81 @@
 // Subscribes to a query, and shows its newest rows as a table and on the sky.
-/** @import { Query, ResultRow } from "./types" */
+/** @import { Query, ResultRow, State } from "./types" */
 import { parseKeepingDigits, readEvents, repeatTask, sendRequest } from "./api.js";
+import { runWithStreamLock } from "./connection-limit.js";
 import { createBadge, createElement, createError, createTable } from "./elements.js";
 import { applyEvent, MAX_ROW_COUNT } from "./recent-rows.js";
 import { createSkyPlot } from "./sky-plot.js";
 
-const HISTORY_MILLIS = 30_000;
+const MIN_HISTORY_MILLIS = 30_000;
+const HISTORY_GROWTH_FACTOR = 16;
+const MAX_HISTORY_MILLIS = 400 * 86_400_000;
 const TABLE_ROW_COUNT = 12;
 
 /**
  * @param {() => Query} getQuery returns the latest status
+ * @param {(state: State | undefined) => void} setState gets the state of the subscription, or undefined without one
  * @param {Element} table
  * @param {Element} plot
  * @param {AbortSignal} signal
  */
-export function followResults(getQuery, table, plot, signal) {
+export function followResults(getQuery, setState, table, plot, signal) {
   /** @type {ResultRow[]} */
   let rows = [];
   /** @type {ResultRow[] | undefined} */
   let shownRows;
   let firstId = "";
   let hasEnded = false;
-  let isHistoryExpired = false;
+  let historyMillis = MIN_HISTORY_MILLIS;
+
+  /**
+   * Reads events until the response ends. Returns true instead, once it knows that the history has too few rows.
+   * @param {string} path
+   * @param {AbortSignal} streamSignal
+   */
+  async function readRows(path, streamSignal) {
+    const { stable_frontier: stableFrontier, live_frontier: liveFrontier } = getQuery();
+    const stableRows = rows.filter((row) => row.state === "stable");
+    const oldestNeededMillis = stableRows.length < MAX_ROW_COUNT ? -Infinity : Date.parse(stableRows[0].time);
+    const fromMillis = Math.max(parseFrontier(liveFrontier) - historyMillis, oldestNeededMillis);
+    const from = Number.isFinite(fromMillis) ? `?from=${new Date(fromMillis).toISOString()}` : "";
+    /** @type {ResultRow[]} */
+    let connectionRows = [];
+    let [stableMillis, liveMillis] = [fromMillis, fromMillis];
+    let isShown = false;
+    for await (const event of readEvents(`${path}/events${from}`, streamSignal)) {
+      if (event.type === "error") {
+        throw new Error(event.message, { cause: event.code });
+      }
+      if (event.type === "status") {
+        setState(event.state);
+        continue;
+      }
+      connectionRows = applyEvent(connectionRows, event);
+      const endMillis = event.to === null ? Infinity : Date.parse(event.to);
+      stableMillis = event.type === "stable" ? endMillis : stableMillis;
+      liveMillis = event.type === "undo" ? liveMillis : Math.max(liveMillis, endMillis);
+      const hasHistory = stableMillis >= parseFrontier(stableFrontier) && liveMillis >= parseFrontier(liveFrontier);
+      const needsHistory = hasHistory && fromMillis > oldestNeededMillis && connectionRows.length < MAX_ROW_COUNT;
+      // The rows of the previous connection stay until this one can replace them.
+      const hasNewestRow = rows.length === 0 || liveMillis >= Date.parse(rows[rows.length - 1].time);
+      isShown ||= (hasNewestRow && connectionRows.length >= rows.length) || (hasHistory && !needsHistory);
+      rows = isShown ? connectionRows : rows;
+      if (needsHistory) {
+        return true;
+      }
+      hasEnded = stableMillis === Infinity;
+    }
+    return false;
+  }
+
   repeatTask(signal, 2000, async () => {
     const query = getQuery();
     const path = `v1/queries/${encodeURIComponent(query.name)}`;
-    /** @type {ResultRow[]} */
-    let connectionRows = [];
     try {
       const description = parseKeepingDigits(await (await sendRequest(path, { signal })).text());
       if (description.first_id !== firstId) {
         const isSuccessor = firstId !== "";
-        [firstId, rows, hasEnded, isHistoryExpired] = [description.first_id, [], false, false];
+        [firstId, rows, hasEnded, historyMillis] = [description.first_id, [], false, MIN_HISTORY_MILLIS];
         if (isSuccessor) {
           // The status may still be that of the purged query.
           return;
@@ -41,26 +85,24 @@ export function followResults(getQuery, table, plot, signal) {
       if (hasEnded || !query.fragments.some((fragment) => fragment.stage === query.stages.length - 1)) {
         return;
       }
-      const from =
-        !isHistoryExpired &&
-        query.live_frontier &&
-        new Date(Date.parse(query.live_frontier) - HISTORY_MILLIS).toISOString();
-      for await (const event of readEvents(`${path}/events${from ? `?from=${from}` : ""}`, signal)) {
-        if (event.type === "error") {
-          throw new Error(event.message, { cause: event.code });
+      await runWithStreamLock(signal, async (streamSignal) => {
+        while (await readRows(path, streamSignal)) {
+          historyMillis =
+            historyMillis * HISTORY_GROWTH_FACTOR > MAX_HISTORY_MILLIS
+              ? Infinity
+              : historyMillis * HISTORY_GROWTH_FACTOR;
         }
-        if (event.type !== "status") {
-          connectionRows = applyEvent(connectionRows, event);
-        }
-        if (event.type === "stable" && event.to === null) {
-          hasEnded = true;
-        }
-        rows = connectionRows;
-      }
+      });
     } catch (error) {
-      isHistoryExpired ||= error instanceof Error && error.cause === "not_found";
+      // The start of the history has expired.
+      if (error instanceof Error && error.cause === "not_found") {
+        historyMillis = Infinity;
+        rows = [];
+      }
       shownRows = rows;
       table.replaceChildren(createError(error));
+    } finally {
+      setState(undefined);
     }
   });
   repeatTask(signal, 500, () => {
@@ -70,6 +112,11 @@ export function followResults(getQuery, table, plot, signal) {
       plot.replaceChildren(createSkyPlot(rows.slice(-MAX_ROW_COUNT)));
     }
   });
+}
+
+/** @param {string | null} frontier */
+function parseFrontier(frontier) {
+  return frontier === null ? -Infinity : Date.parse(frontier);
 }
 
 /** @param {ResultRow[]} rows */

@@ -13,7 +13,8 @@ export function formatLag(later, earlier) {
 /** @param {Blocker} blocker */
 export function describeBlocker({ cause, missing: [input] }) {
   const sites = input.sites?.length ? ` (site ${input.sites.join(", ")})` : "";
-  return `${input.fragment ?? `${input.table} in ${input.region}${sites}`}: ${cause.replace("_", " ")}`;
+  const name = input.fragment ?? (input.region ? `${input.table} in ${input.region}${sites}` : input.table);
+  return `${input.cause === "uncommitted" ? "the commit of " : ""}${name}: ${cause.replace("_", " ")}`;
 }
 
 /** @param {Progress} progress */

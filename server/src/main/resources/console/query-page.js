@@ -1,5 +1,5 @@
 // The page of one query: its state, stages and live results.
-/** @import { Page, Query, Status } from "./types" */
+/** @import { Page, Query, State, Status } from "./types" */
 import { createBadge, createElement, createError, createSection, createTable } from "./elements.js";
 import { followResults } from "./live-results.js";
 import { createStateLabel, describeBlocker, formatLag } from "./progress.js";
@@ -17,6 +17,27 @@ export function createQueryPage(name, signal) {
   const results = createElement("div");
   /** @type {Query | undefined} */
   let latestQuery;
+  /** @type {State | undefined} */
+  let subscriptionState;
+
+  /** The subscription reports a change at once, whereas a status request is slow in a split. */
+  function showSummary() {
+    if (latestQuery) {
+      const state = subscriptionState ?? latestQuery.state;
+      const correction = state === "correcting" ? latestQuery.correction : undefined;
+      recordState(latestQuery.name, state);
+      summary.replaceChildren(...createSummary({ ...latestQuery, state, correction }));
+    }
+  }
+
+  /** @param {State | undefined} state */
+  function setState(state) {
+    if (state !== subscriptionState) {
+      subscriptionState = state;
+      showSummary();
+    }
+  }
+
   return {
     sections: [
       createSection(name, "wide", summary),
@@ -28,11 +49,10 @@ export function createQueryPage(name, signal) {
     showStatus(status) {
       const [query] = status.queries;
       if (!latestQuery) {
-        followResults(() => latestQuery ?? query, results, plot, signal);
+        followResults(() => latestQuery ?? query, setState, results, plot, signal);
       }
       latestQuery = query;
-      recordState(query.name, query.state);
-      summary.replaceChildren(...createSummary(query));
+      showSummary();
       stages.replaceChildren(createStageTable(query, status));
     },
   };
@@ -43,6 +63,7 @@ function createSummary(query) {
   const frontier = query.ended ? "The output has ended." : `Stable up to ${query.stable_frontier ?? "its start"}.`;
   return [
     createElement("p", {}, createStateLabel(query), ` Max delay ${query.max_delay}. ${frontier}`),
+    ...(query.plan_problem ? [createError(`The query is outdated: ${query.plan_problem}`)] : []),
     ...query.blockers.map((blocker) =>
       createElement(
         "p",

@@ -28,10 +28,25 @@ export function createSqlEditor() {
       output.replaceChildren(...(await response.json()).results.map(createResult));
     } catch (error) {
       output.replaceChildren(createError(error));
+      selectErrorPosition(editor, error instanceof Error ? error.message : "");
     }
     button.disabled = false;
   };
   return createSection("SQL", "wide", editor, createElement("p", {}, button), output);
+}
+
+/**
+ * @param {HTMLTextAreaElement} editor
+ * @param {string} message
+ */
+function selectErrorPosition(editor, message) {
+  const [, line, column] = message.match(/^line (\d+), column (\d+)/) ?? [];
+  if (line) {
+    const earlierLines = editor.value.split("\n").slice(0, Number(line) - 1);
+    const offset = earlierLines.reduce((sum, text) => sum + text.length + 1, Number(column) - 1);
+    editor.focus();
+    editor.setSelectionRange(offset, offset);
+  }
 }
 
 /** @param {SqlResult} result */

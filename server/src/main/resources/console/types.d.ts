@@ -1,6 +1,13 @@
 // The parts of the HTTP API's JSON that the console reads. See docs/http.md.
 export type State = "stable" | "tentative" | "correcting" | "stalled";
-export type Missing = { table?: string; region?: string; sites?: string[]; fragment?: string; since: string | null };
+export type Missing = {
+  table?: string;
+  region?: string;
+  sites?: string[];
+  fragment?: string;
+  since: string | null;
+  cause: string;
+};
 export type Progress = {
   state: State;
   ended: boolean;
@@ -20,6 +27,7 @@ export type Blocker = { cause: string; detail: string; missing: Missing[] };
 export type Query = Progress & {
   name: string;
   max_delay: string;
+  plan_problem: string;
   blockers: Blocker[];
   stages: { deadline_nanos: number; replicas_by_partition: string[][] }[];
   fragments: Fragment[];
