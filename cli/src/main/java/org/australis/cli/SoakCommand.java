@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.simulation.invariant.ViolationError;
+import org.australis.simulation.lifecycle.LifecycleSimulation;
 import org.australis.simulation.membership.MembershipSimulation;
 import org.australis.simulation.overload.OverloadSimulation;
 import org.australis.simulation.overload.Trigger;
@@ -75,6 +76,13 @@ final class SoakCommand implements Callable<Integer> {
     boolean changesStreams;
 
     @Option(
+            names = "--lifecycle",
+            description =
+                    "Like --streams, during all faults of nodes, disks and links. Queries also fail and are resumed,"
+                            + " replaced and dropped, and nodes are drained.")
+    boolean runsLifecycle;
+
+    @Option(
             names = "--chains",
             description =
                     "Draw only chains of up to eight stages, whose rows show whether they are true for some input.")
@@ -101,6 +109,13 @@ final class SoakCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(),
                     "--streams cannot be combined with --overload, --faults, --chains or --default-capacities");
+        }
+        if (runsLifecycle
+                && Stream.of("--streams", "--overload", "--faults", "--chains", "--default-capacities")
+                        .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--lifecycle cannot be combined with --streams, --overload, --faults, --chains or --default-capacities");
         }
         if (utilizationPercent != null) {
             validateOverloadOptions(utilizationPercent);
@@ -130,6 +145,9 @@ final class SoakCommand implements Callable<Integer> {
     }
 
     private SeededSimulation createSimulation(long seed, PrintWriter output) {
+        if (runsLifecycle) {
+            return new LifecycleSimulation(seed);
+        }
         if (changesStreams) {
             return new MembershipSimulation(seed);
         }

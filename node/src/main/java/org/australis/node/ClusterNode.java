@@ -21,6 +21,7 @@ import org.australis.dataflow.FragmentHost;
 import org.australis.dataflow.lane.WorkMeter;
 import org.australis.dataflow.scan.ScanErrors;
 import org.australis.ingest.IngestService;
+import org.australis.ingest.LocalPartitions;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
 import org.australis.node.admin.DrainFencer;
@@ -125,6 +126,10 @@ public final class ClusterNode {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public LocalPartitions getLocalPartitions() {
+        return ingest;
     }
 
     public LinkStatistics getLinkStatistics() {

@@ -1,6 +1,7 @@
 package org.australis.simulation.membership;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.australis.client.subscriber.QuerySubscription;
@@ -22,6 +23,8 @@ import org.australis.transport.Endpoint;
 public final class MembershipSimulation implements SeededSimulation {
     private static final List<String> TABLES = List.of("readings", "markers");
     private static final Topology TOPOLOGY = new Topology(3, 2, 1);
+    private static final List<QueryShape.Kind> QUERY_KINDS =
+            List.copyOf(EnumSet.range(QueryShape.Kind.FILTER, QueryShape.Kind.UNION_OF_WINDOWS));
     private static final int STREAMS_PER_TABLE = 7;
     private static final int MAX_QUERY_COUNT = 8;
     private static final int ACTION_COUNT = 36;
@@ -177,25 +180,18 @@ public final class MembershipSimulation implements SeededSimulation {
             }
 
             String name = "query_" + checkers.size();
-            QueryShape shape =
-                    new QueryShape(drawElement(List.of(QueryShape.Kind.values())), drawSelection(), drawSelection());
+            QueryShape shape = new QueryShape(drawElement(QUERY_KINDS), drawSelection(), drawSelection());
             RecordChecker checker = new RecordChecker(world, name, shape);
             checkers.add(checker);
             String sql = "CREATE QUERY " + name + " WITH (placement = '"
                     + drawElement(List.of("fused", "staged", "scattered")) + "') AS " + shape.formatSql();
             Endpoint endpoint = cluster.createClient(name, drawElement(TOPOLOGY.listRegions()));
             statements.runStatement(
-                    () -> sql, () -> new QuerySubscription(endpoint, name, Timestamps.BEGINNING, checker));
+                    () -> sql, _ -> new QuerySubscription(endpoint, name, Timestamps.BEGINNING, checker));
         }
 
         private QueryShape.Selection drawSelection() {
-            return new QueryShape.Selection(
-                    drawElement(TABLES),
-                    random.ints(random.nextInt(1, 7), 1, STREAMS_PER_TABLE + 1)
-                            .distinct()
-                            .sorted()
-                            .boxed()
-                            .toList());
+            return QueryShape.Selection.drawSelection(random, drawElement(TABLES), STREAMS_PER_TABLE);
         }
 
         private void pollStreams() {

@@ -2,6 +2,7 @@ package org.australis.simulation.membership;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.australis.client.admin.AdminClient;
@@ -12,14 +13,14 @@ import org.australis.simulation.SimulatedCluster;
 import org.australis.testkit.SimulatedWorld;
 
 /** Sends statements from random regions, repeats them until they have taken effect, and logs their replies. */
-final class StatementRunner {
+public final class StatementRunner {
     private final SimulatedWorld world;
     private final RandomGenerator random;
     private final List<AdminClient> clients;
     private final List<String> events = new ArrayList<>();
     private int pendingCount;
 
-    StatementRunner(SimulatedWorld world, SimulatedCluster cluster) {
+    public StatementRunner(SimulatedWorld world, SimulatedCluster cluster) {
         this.world = world;
         random = world.createRandom();
         clients = cluster.getConfig().listRegions().stream()
@@ -27,46 +28,61 @@ final class StatementRunner {
                 .toList();
     }
 
-    boolean isIdle() {
+    public boolean isIdle() {
         return pendingCount == 0;
     }
 
-    String formatEvents() {
+    public String formatEvents() {
         return String.join("\n", events);
     }
 
-    void logEvent(String event) {
+    public void logEvent(String event) {
         events.add(world.getTime() / Timestamps.MILLISECOND + " ms: " + event);
     }
 
-    /** Calls {@code listener} after a success, or a conflict, which shows that another attempt has taken effect. */
-    void runStatement(Supplier<String> sqlSupplier, Runnable listener) {
-        String sql = sqlSupplier.get();
+    /** Sends one statement once. {@code replyListener} gets its message. */
+    public void sendStatement(String sql, Consumer<String> replyListener, Consumer<AustralisException> errorListener) {
         pendingCount++;
         logEvent(sql);
         Futures.addCallbacks(
-                clients.get(random.nextInt(clients.size())).executeSql(sql),
+                drawClient().executeSql(sql),
                 response -> {
                     pendingCount--;
-                    logEvent("  " + response.results().getFirst().message());
-                    listener.run();
+                    String message = response.results().getFirst().message();
+                    logEvent("  " + message);
+                    replyListener.accept(message);
                 },
                 error -> {
+                    pendingCount--;
                     logEvent("  " + sql + ": " + error.getMessage());
-                    if (error.code() == AustralisException.Code.CONFLICT) {
-                        pendingCount--;
-                        listener.run();
-                    } else if (error.code() == AustralisException.Code.UNAVAILABLE
-                            // A node that is cut off may not know a new stream.
-                            || error.code() == AustralisException.Code.NOT_FOUND
-                            || String.valueOf(error.getMessage()).contains("cannot start at")) {
-                        world.schedule(random.nextLong(20 * Timestamps.SECOND), () -> {
-                            pendingCount--;
-                            runStatement(sqlSupplier, listener);
-                        });
-                    } else {
-                        world.fail(error);
-                    }
+                    errorListener.accept(error);
                 });
+    }
+
+    public AdminClient drawClient() {
+        return clients.get(random.nextInt(clients.size()));
+    }
+
+    /**
+     * Calls {@code listener} with the message of a success, or with an empty one after a conflict, which shows that another attempt
+     * has taken effect.
+     */
+    public void runStatement(Supplier<String> sqlSupplier, Consumer<String> listener) {
+        sendStatement(sqlSupplier.get(), listener, error -> {
+            if (error.code() == AustralisException.Code.CONFLICT) {
+                listener.accept("");
+            } else if (error.code() == AustralisException.Code.UNAVAILABLE
+                    // A node that is cut off may not know a new stream.
+                    || error.code() == AustralisException.Code.NOT_FOUND
+                    || String.valueOf(error.getMessage()).contains("cannot start at")) {
+                pendingCount++;
+                world.schedule(random.nextLong(20 * Timestamps.SECOND), () -> {
+                    pendingCount--;
+                    runStatement(sqlSupplier, listener);
+                });
+            } else {
+                world.fail(error);
+            }
+        });
     }
 }

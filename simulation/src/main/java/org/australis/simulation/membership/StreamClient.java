@@ -15,7 +15,7 @@ import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** The operator and the source of one stream. Its event time is the world's time, with one row per second. */
-final class StreamClient {
+final class StreamClient implements StreamRows {
     /** How far before the present the first row can be. */
     private static final long MAX_BACKFILL_SECONDS = 60;
 
@@ -44,15 +44,18 @@ final class StreamClient {
         this.id = id;
     }
 
-    String getTable() {
+    @Override
+    public String getTable() {
         return table;
     }
 
-    int getId() {
+    @Override
+    public int getId() {
         return id;
     }
 
-    List<Long> getAcknowledgedSeconds() {
+    @Override
+    public List<Long> getAcknowledgedSeconds() {
         return acknowledgedSeconds;
     }
 
@@ -78,7 +81,7 @@ final class StreamClient {
     /** Creates the stream, with new {@code options} in each attempt. */
     void createStream(Supplier<String> options) {
         statements.runStatement(
-                () -> "CREATE STREAM '" + id + "' INTO " + table + " WITH (" + options.get() + ")", () -> {
+                () -> "CREATE STREAM '" + id + "' INTO " + table + " WITH (" + options.get() + ")", _ -> {
                     confirmationTime = Math.min(confirmationTime, world.getTime());
                     startSource();
                 });
@@ -119,7 +122,7 @@ final class StreamClient {
                 closeRequestTime = Math.min(closeRequestTime, world.getTime());
             }
             pendingAction = null;
-            statements.runStatement(() -> sql, () -> {});
+            statements.runStatement(() -> sql, _ -> {});
         }
     }
 

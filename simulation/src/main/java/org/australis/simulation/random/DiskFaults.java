@@ -9,7 +9,6 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.SimulatedCluster;
-import org.australis.simulation.random.FaultInjector.Fault;
 import org.australis.simulation.workload.InputData;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
@@ -109,7 +108,7 @@ final class DiskFaults {
     }
 
     private void scheduleRestart(SimulatedProcess node) {
-        world.schedule(random.nextLong(Timestamps.SECOND), () -> FaultInjector.restartIfDown(node));
+        world.schedule(random.nextLong(Timestamps.SECOND), () -> ClusterFaults.restartIfDown(node));
     }
 
     private void runWhen(BooleanSupplier condition, Runnable action) {

@@ -84,7 +84,7 @@ public enum FaultKind {
     }
 
     /** Returns whether the fault destroys synced data. */
-    boolean losesData() {
+    public boolean losesData() {
         return switch (this) {
             case EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_DISK, ROLLBACK_WITH_REBOOT, VOTER_ROLLBACK, VOTER_DAMAGE -> true;
             default -> leavesLatentDamage();
@@ -92,12 +92,12 @@ public enum FaultKind {
     }
 
     /** Returns whether the damage may stay undetected for the rest of the run, so that no other copy may be destroyed. */
-    boolean leavesLatentDamage() {
+    public boolean leavesLatentDamage() {
         return this == DAMAGE_AFTER_POWER_LOSS || this == SILENT_DAMAGE || this == DAMAGE_IN_TWO_REPLICAS;
     }
 
     /** Returns whether the fault takes effect only after elections, checkpoints or a bound of the invariants. */
-    boolean isSlowActing() {
+    public boolean isSlowActing() {
         return switch (this) {
             case HUNG_FSYNC,
                     CRASHES_DURING_SILENCE,

@@ -7,14 +7,13 @@ import org.australis.testkit.SimulatedWorld;
 /** Starts and repairs a fault in turn. */
 final class FlappingFault {
     private final SimulatedWorld world;
-    private final Supplier<FaultInjector.Fault> faultStarter;
+    private final Supplier<Fault> faultStarter;
     private final long faultNanos;
     private final long repairedNanos;
     private Runnable repair = () -> {};
     private Scheduler.Timer timer = () -> {};
 
-    FlappingFault(
-            SimulatedWorld world, Supplier<FaultInjector.Fault> faultStarter, long faultNanos, long repairedNanos) {
+    FlappingFault(SimulatedWorld world, Supplier<Fault> faultStarter, long faultNanos, long repairedNanos) {
         this.world = world;
         this.faultStarter = faultStarter;
         this.faultNanos = faultNanos;
@@ -23,7 +22,7 @@ final class FlappingFault {
 
     /** Starts the fault and returns its description. */
     String startCycle() {
-        FaultInjector.Fault fault = faultStarter.get();
+        Fault fault = faultStarter.get();
         repair = fault.repair();
         timer = world.schedule(faultNanos, () -> {
             stopCycles();

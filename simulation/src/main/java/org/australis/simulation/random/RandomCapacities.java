@@ -5,13 +5,13 @@ import org.australis.core.io.Capacities;
 import org.australis.core.io.Timeouts;
 
 /** Draws capacities that the simulation's load of a few kilobytes per second reaches. */
-final class RandomCapacities {
+public final class RandomCapacities {
     /** The JVM's own heap would make a seed depend on the machine. */
     private static final long LARGE_HEAP_BYTES = 1L << 30;
 
     private RandomCapacities() {}
 
-    static Capacities drawCapacities(RandomGenerator random) {
+    public static Capacities drawCapacities(RandomGenerator random) {
         Capacities defaults = Capacities.DEFAULT;
         return new Capacities(
                 (int) drawSize(random, 1, 32, defaults.stepRowCount()),

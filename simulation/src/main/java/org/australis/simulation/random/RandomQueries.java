@@ -9,7 +9,7 @@ import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 
 /** Draws queries with distinct names. */
-final class RandomQueries {
+public final class RandomQueries {
     private final RandomGenerator random;
     private final boolean trimsInput;
     private final boolean drawsChains;
@@ -48,7 +48,7 @@ final class RandomQueries {
                 + Durations.formatDuration(query.maxDelayNanos()) + ", " + query.options();
     }
 
-    static <T> T pickElement(RandomGenerator random, List<T> choices) {
+    public static <T> T pickElement(RandomGenerator random, List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
     }
 

@@ -173,7 +173,7 @@ public final class RandomSimulation implements SeededSimulation {
                             + (kind.isSlowActing() && random.nextInt(4) > 0 ? SLOW_FAULT_NANOS : 0);
             durationNanos = Math.max(durationNanos, startDelay + faultNanos);
             world.schedule(startDelay, () -> {
-                FaultInjector.Fault fault = injector.startFault(kind);
+                Fault fault = injector.startFault(kind);
                 script.add(String.format(
                         Locale.ROOT,
                         "%.3f to %.3f: %s %s",

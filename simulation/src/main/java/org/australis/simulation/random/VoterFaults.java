@@ -9,8 +9,7 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.CatalogChecker;
-import org.australis.simulation.Simulation;
-import org.australis.simulation.random.FaultInjector.Fault;
+import org.australis.simulation.SimulatedCluster;
 import org.australis.testkit.SimulatedNetwork;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
@@ -32,10 +31,10 @@ final class VoterFaults {
     private Scheduler.Timer moveTimer = () -> {};
     private Scheduler.Timer callTimer = () -> {};
 
-    VoterFaults(Simulation simulation, long seed, Consumer<String> scriptListener) {
-        world = simulation.getWorld();
-        checker = simulation.getCluster().getCatalogChecker();
-        config = simulation.getCluster().getConfig();
+    VoterFaults(SimulatedWorld world, SimulatedCluster cluster, long seed, Consumer<String> scriptListener) {
+        this.world = world;
+        checker = cluster.getCatalogChecker();
+        config = cluster.getConfig();
         random = new SplittableRandom(seed);
         this.scriptListener = scriptListener;
     }
@@ -77,7 +76,7 @@ final class VoterFaults {
             repairs.add(() -> world.getNetwork().heal(split));
         } else if (kind == FaultKind.POWER_LOSS) {
             voter.powerOff();
-            repairs.add(() -> FaultInjector.restartIfDown(voter));
+            repairs.add(() -> ClusterFaults.restartIfDown(voter));
         } else if (voter.isRunning()) {
             voter.pause();
             repairs.add(voter::resume);

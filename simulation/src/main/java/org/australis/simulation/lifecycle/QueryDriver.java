@@ -1,0 +1,241 @@
+package org.australis.simulation.lifecycle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.australis.client.subscriber.QuerySubscription;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.simulation.invariant.Violation;
+import org.australis.simulation.invariant.ViolationError;
+import org.australis.simulation.membership.QueryShape;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** The operator and the subscribers of one query. */
+final class QueryDriver {
+    private static final int MAX_REPLACEMENT_COUNT = 6;
+    private static final long RETENTION_NANOS = 20 * Timestamps.SECOND;
+    private static final long RESUBSCRIBE_DELAY_NANOS = 10 * Timestamps.SECOND;
+
+    private final RunContext context;
+    private final String name;
+    private final DeliveredRecord record;
+    private final List<Endpoint> endpoints;
+    private final NavigableMap<Integer, QueryVersion> versionsByNumber = new TreeMap<>();
+    private final List<RecordSubscriber> subscribers = new ArrayList<>();
+    private long start = Timestamps.END;
+    private long dropRequestTime = Timestamps.END;
+    private int replacementCount;
+    private String lastFailure = "";
+    private boolean isCreated;
+    private boolean mayFail;
+    private boolean mayExpire;
+    private boolean isPurged;
+
+    /** Each of the {@code endpoints} runs one subscriber from the beginning. */
+    QueryDriver(RunContext context, String name, List<Endpoint> endpoints) {
+        this.context = context;
+        this.name = name;
+        this.endpoints = endpoints;
+        record = new DeliveredRecord(name);
+    }
+
+    boolean isCreated() {
+        return isCreated;
+    }
+
+    /** Returns whether a version can exceed the quota of a small heap. */
+    boolean canFail() {
+        return mayFail;
+    }
+
+    boolean isDropped() {
+        return dropRequestTime != Timestamps.END;
+    }
+
+    long getStart() {
+        return start;
+    }
+
+    void createQuery(QueryShape shape, String startOption) {
+        QueryVersion version = new QueryVersion(0, shape, context.world().getTime());
+        String sql = "CREATE QUERY " + name + " WITH (start = '" + startOption + "', " + drawOptions(shape) + ") AS "
+                + version.formatSelect();
+        context.statements().runStatement(() -> sql, message -> {
+            versionsByNumber.put(0, version.withReply(context.world().getTime(), Timestamps.BEGINNING));
+            if (message.isEmpty()) {
+                fetchStart();
+            } else {
+                startSubscribers(RunContext.parseFinalTimestamp(message));
+            }
+        });
+    }
+
+    /** Sends one statement, with the previous shape if {@code shape} is null. Only UNAVAILABLE leaves its outcome open. */
+    void replaceQuery(@Nullable QueryShape shape) {
+        // After PURGE, the statement would create another query.
+        if (!isCreated || isPurged || replacementCount == MAX_REPLACEMENT_COUNT) {
+            return;
+        }
+
+        int number = ++replacementCount;
+        QueryVersion version = new QueryVersion(
+                number,
+                shape == null ? versionsByNumber.lastEntry().getValue().shape() : shape,
+                context.world().getTime());
+        boolean expires = context.random().nextInt(8) == 0;
+        mayExpire |= expires;
+        versionsByNumber.put(number, version);
+        context.statements()
+                .sendStatement(
+                        "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version.shape())
+                                + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
+                                + ") AS " + version.formatSelect(),
+                        message -> versionsByNumber.put(
+                                number,
+                                version.withReply(context.world().getTime(), RunContext.parseFinalTimestamp(message))),
+                        error -> {
+                            if (error.code() == AustralisException.Code.CONFLICT) {
+                                versionsByNumber.remove(number);
+                            } else if (error.code() != AustralisException.Code.UNAVAILABLE) {
+                                context.world().fail(error);
+                            }
+                        });
+    }
+
+    void resumeQuery() {
+        if (isCreated && !isPurged) {
+            context.statements()
+                    .sendStatement(
+                            "ALTER QUERY " + name + " RESUME",
+                            _ -> {},
+                            _ -> context.world().schedule(context.drawDurationNanos(), this::resumeQuery));
+        }
+    }
+
+    void dropQuery() {
+        if (!isCreated || isPurged) {
+            return;
+        }
+
+        dropRequestTime = Math.min(dropRequestTime, context.world().getTime());
+        isPurged = context.random().nextInt(5) == 0
+                && versionsByNumber.values().stream().allMatch(QueryVersion::isConfirmed);
+        repeatAfterConflict("DROP QUERY IF EXISTS " + name + (isPurged ? " PURGE" : ""));
+    }
+
+    /** Starts a subscriber at the beginning, or at the frontier of another. */
+    void addSubscriber() {
+        if (isCreated) {
+            subscribe(
+                    context.drawElement(endpoints),
+                    subscribers.isEmpty() || context.random().nextBoolean()
+                            ? Timestamps.BEGINNING
+                            : context.drawElement(subscribers).getFrontier());
+        }
+    }
+
+    void pauseSubscriber() {
+        if (!subscribers.isEmpty()) {
+            QuerySubscription subscription = context.drawElement(subscribers).getSubscription();
+            subscription.pause();
+            context.world().schedule(context.drawDurationNanos(), subscription::resume);
+        }
+    }
+
+    /** Waits until each subscriber is stable up to {@code time}, or has read the whole record of the dropped query. */
+    void waitForSubscribers(long time) {
+        context.waitUntil(
+                () -> subscribers.stream().allMatch(subscriber -> subscriber.getFrontier() >= time),
+                () -> subscribers + " did not reach " + Timestamps.format(time));
+    }
+
+    /** Reads the finished record again, and checks all that was delivered. */
+    void checkRecord(List<StreamDriver> streams) {
+        if (!isPurged) {
+            long deliveredEnd = record.getEnd();
+            subscribers.clear();
+            RecordSubscriber reader = subscribe(endpoints.getFirst(), Timestamps.BEGINNING);
+            context.waitUntil(reader::hasEnded, () -> "the last " + reader + " did not end");
+            long latestStart = mayExpire ? Math.max(start, context.getEventTime() - RETENTION_NANOS) : start;
+            if (!isExpired(reader)
+                    && deliveredEnd > latestStart
+                    && (reader.getStart() > latestStart || reader.getFrontier() < deliveredEnd)) {
+                throw record.createViolation("had delivered " + new Span(start, deliveredEnd) + ", but now begins at "
+                        + Timestamps.format(reader.getStart()) + " and ends with the " + reader);
+            }
+        }
+        new RecordOracle(List.copyOf(versionsByNumber.values()), streams, start, dropRequestTime).checkRecord(record);
+    }
+
+    private String drawOptions(QueryShape shape) {
+        mayFail |= shape.kind() == QueryShape.Kind.DISTINCT_PAIRS;
+        return "placement = '" + context.drawElement(List.of("fused", "staged", "scattered")) + "', parallelism = "
+                + context.random().nextInt(1, 3);
+    }
+
+    private void repeatAfterConflict(String sql) {
+        context.statements().runStatement(() -> sql, message -> {
+            if (message.isEmpty()) {
+                repeatAfterConflict(sql);
+            }
+        });
+    }
+
+    /** Asks for the start, since the reply that named it is lost. */
+    private void fetchStart() {
+        Futures.addCallbacks(
+                context.statements().drawClient().describeQuery(name),
+                description -> startSubscribers(description.start()),
+                _ -> context.world().schedule(Timestamps.SECOND, this::fetchStart));
+    }
+
+    private void startSubscribers(long queryStart) {
+        start = queryStart;
+        isCreated = true;
+        endpoints.forEach(endpoint -> subscribe(endpoint, Timestamps.BEGINNING));
+    }
+
+    private RecordSubscriber subscribe(Endpoint endpoint, long from) {
+        RecordSubscriber subscriber =
+                new RecordSubscriber(endpoint, record, from, failed -> handleFailure(endpoint, failed));
+        subscribers.add(subscriber);
+        return subscriber;
+    }
+
+    private boolean isExpired(RecordSubscriber subscriber) {
+        return mayExpire
+                && subscriber.getFailure().endsWith("was requested")
+                && subscriber.getFrontier() < context.getEventTime() - RETENTION_NANOS;
+    }
+
+    /** Only a drop, the memory quota and the retention of the record may end a subscription. */
+    private void handleFailure(Endpoint endpoint, RecordSubscriber subscriber) {
+        String failure = subscriber.getFailure();
+        if (!failure.equals(lastFailure)) {
+            context.logEvent(subscriber.toString());
+            lastFailure = failure;
+        }
+        // A version that fails before its end leaves a gap. checkRecord requires that nothing delivered is in it.
+        if (isPurged
+                || (isDropped() && (failure.contains("was dropped") || (mayFail && failure.contains("has a gap"))))) {
+            subscribers.remove(subscriber);
+        } else if (isExpired(subscriber) || (mayFail && failure.contains("memory"))) {
+            long from = isExpired(subscriber) ? Timestamps.BEGINNING : subscriber.getFrontier();
+            context.world().schedule(RESUBSCRIBE_DELAY_NANOS, () -> {
+                subscribers.remove(subscriber);
+                subscribe(endpoint, from);
+            });
+        } else {
+            context.world()
+                    .fail(new ViolationError(
+                            failure.contains("retained from") ? Violation.Severity.SAFETY : Violation.Severity.ERROR,
+                            subscriber.toString()));
+        }
+    }
+}
