@@ -1,16 +1,22 @@
 # N162: damage in the last chunk cost every later row of it
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the ingest fixes, a model. With every copy damaged, a query read 0 of 200 rows that were intact on both disks.
 
-**Fixed part.** A damaged entry of an unsealed chunk is dated at the checkpoint's last row, and `IntactSpans` counted only the
-chunks before a gap. It now counts all of them. `DamagedEntryTest.rowsAfterAnEntryThatEveryMemberHasLostStayReadable` shows it.
+**Cause.** An unsealed chunk has no index, and its records did not store their log indexes. So `ChunkSalvage` ended at damage that
+covered several records, as a bad sector does. It also dated a damaged entry at the checkpoint's last row, and `IntactSpans` counted
+only the chunks before a gap.
 
-**Open part.** An unsealed chunk has no index, so `ChunkSalvage` ends at damage that covers several records, as a bad sector does.
-The later entries stay in the renamed file, and an intact member repairs them. They are lost only if every copy is damaged.
+**Fix.** In format `AILG` 2, each record begins with its entry's index and the end of all earlier rows, which is all that a chunk
+header has. The salvage searches for the next valid record, also across unreadable sectors and a lost file header. `IntactSpans` counts
+all chunks. A chunk of version 1 is sealed at the first append, which gives it an index.
 
-**Not attempted.** Searching for the next valid checksum finds the entries but not their log indexes, which they do not store. A
-wrong index would make replicas differ. A fix needs a stored anchor, such as the file position of the checkpoint's entry.
+**Rejected.** One anchor in the checkpoint would lose the entries between two damaged sectors.
 
-**Test.** `DamagedEntryTest.membersRepairDifferentSectorsOfTheLastChunk`, which is expected to fail.
+**Cost and limit.** 17 bytes and one memory copy per entry. The log still ends at a damaged entry after the checkpoint, which is at most 2 s
+behind the commits. That entry may be a stream's creation or a term's start, so the later ones have no defined meaning. If every member has
+such damage, `FORCE RECOVERY` leaves those spans open for their sources.
+
+**Tests.** `DamagedEntryTest.membersRepairDifferentSectorsOfTheLastChunk`, `.rowsAfterASectorThatEveryMemberHasLostStayReadable` and
+`.rowsAfterAnEntryThatEveryMemberHasLostStayReadable`; `ChunkVersionTest` for version 1.

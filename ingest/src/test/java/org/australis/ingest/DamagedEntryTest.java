@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage costs only the damaged entries. Each region has one node, so a set has two members. */
 class DamagedEntryTest {
@@ -69,18 +68,10 @@ class DamagedEntryTest {
         }
         restartAndForceRecovery();
 
-        long from = site.getBoundary() - SECOND / 5;
-        PartitionView view = cluster.findView(members.getFirst().getName());
-        assertThat(view.getRetainedFrom()).isGreaterThan(from);
-        assertThat(view.findReadableTime(from)).isEqualTo(from);
-        assertThat(TestSite.formatRows(view.read(from, END)))
-                .isNotEmpty()
-                .isEqualTo(TestSite.formatRows(
-                        site.generateRows(0, site.getBoundary()).slice(from, END)));
+        assertLastRowsAreReadable();
     }
 
     @Test
-    @ExpectedToFail(value = "N162", withExceptions = AssertionError.class)
     void membersRepairDifferentSectorsOfTheLastChunk() {
         for (int index = 0; index < 2; index++) {
             SimulatedDisk disk = members.get(index).getDisk();
@@ -94,6 +85,24 @@ class DamagedEntryTest {
         assertThat(cluster.findView(members.getFirst().getName()).getRetainedFrom())
                 .isEqualTo(BEGINNING);
         site.finishAndVerify();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "100, true", "1024, false", "1024, true"})
+    void rowsAfterASectorThatEveryMemberHasLostStayReadable(int position, boolean isUnreadable) {
+        for (SimulatedProcess member : members) {
+            String path = listChunks(member).getLast();
+            if (isUnreadable) {
+                member.getDisk().failReads(path, position);
+            } else {
+                for (int offset = 0; offset < 512; offset++) {
+                    member.getDisk().corruptFile(path, position + offset);
+                }
+            }
+        }
+        restartAndForceRecovery();
+
+        assertLastRowsAreReadable();
     }
 
     @ParameterizedTest
@@ -152,6 +161,17 @@ class DamagedEntryTest {
         cluster.awaitConvergence(site.getBoundary());
 
         assertThat(listChunks(cluster.getMember(1)).getFirst()).endsWith("/0000000000000000001.log");
+    }
+
+    private void assertLastRowsAreReadable() {
+        long from = site.getBoundary() - SECOND / 5;
+        PartitionView view = cluster.findView(members.getFirst().getName());
+        assertThat(view.getRetainedFrom()).isGreaterThan(BEGINNING).isLessThanOrEqualTo(from);
+        assertThat(view.findReadableTime(from)).isEqualTo(from);
+        assertThat(TestSite.formatRows(view.read(from, END)))
+                .isNotEmpty()
+                .isEqualTo(TestSite.formatRows(
+                        site.generateRows(0, site.getBoundary()).slice(from, END)));
     }
 
     /** Returns the time from which both members have all rows. */

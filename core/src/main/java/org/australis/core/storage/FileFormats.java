@@ -10,7 +10,8 @@ public final class FileFormats {
 
     public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 5, 3);
 
-    public static final FileFormat INGEST_LOG = new FileFormat("AILG", 1);
+    /** In version 2, the record of an entry begins with its log index. */
+    public static final FileFormat INGEST_LOG = new FileFormat("AILG", 2, 1);
 
     public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 1);
 

@@ -221,7 +221,8 @@ public final class RecordFile {
      * selects the payloads whose checksum is worth computing.
      */
     public long findNextRecord(long position, Predicate<WireReader> filter) {
-        byte[] bytes = readRange(file, position, Math.toIntExact(size() - position));
+        byte[] bytes = new byte[Math.toIntExact(size() - position)];
+        readIntactSectors(position, bytes, 0, bytes.length);
         ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         for (int offset = 1; offset < bytes.length - RECORD_OVERHEAD_BYTES; offset++) {
             int length = buffer.getInt(offset);
@@ -415,6 +416,23 @@ public final class RecordFile {
         byte[] bytes = new byte[length];
         file.read(position, bytes, 0, length);
         return bytes;
+    }
+
+    /** Reads a range, with zeros for the sectors that the disk cannot read. */
+    private void readIntactSectors(long position, byte[] target, int offset, int length) {
+        try {
+            file.read(position, target, offset, length);
+        } catch (UnreadableDataException _) {
+            long firstSector = position / SECTOR_BYTES;
+            long lastSector = (position + length - 1) / SECTOR_BYTES;
+            if (firstSector >= lastSector) {
+                Arrays.fill(target, offset, offset + length, (byte) 0);
+                return;
+            }
+            int headLength = (int) ((firstSector + lastSector + 1) / 2 * SECTOR_BYTES - position);
+            readIntactSectors(position, target, offset, headLength);
+            readIntactSectors(position + headLength, target, offset + headLength, length - headLength);
+        }
     }
 
     private void rewriteHeader() {

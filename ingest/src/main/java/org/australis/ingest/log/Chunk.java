@@ -41,6 +41,8 @@ public final class Chunk {
     private @Nullable ChunkSummary summary;
     private @Nullable AustralisException damage;
     private long indexPosition;
+    /** The value of {@link #computeRowsEnd} while the chunk is not sealed. */
+    private long appendedRowsEnd;
     /** The position of the next record to verify, or 0 for the first. */
     private long scrubPosition;
     /** The size of that record, or 0 if it is unknown. */
@@ -57,6 +59,7 @@ public final class Chunk {
         this.path = path;
         this.firstIndex = firstIndex;
         this.priorRowsEnd = priorRowsEnd;
+        appendedRowsEnd = priorRowsEnd;
     }
 
     /**
@@ -170,9 +173,13 @@ public final class Chunk {
         return file != null;
     }
 
-    /** Returns whether entries should go to a new chunk: this one is large, or the first release has written it. */
+    /** Returns whether entries should go to a new chunk: this one is large, or its records have no {@link EntryHeader}. */
     boolean isFull(long maxBytes) {
-        return !entries.isEmpty() && (getByteCount() >= maxBytes || !load().hasSyncMarker());
+        return !entries.isEmpty() && (getByteCount() >= maxBytes || !hasEntryHeaders());
+    }
+
+    private boolean hasEntryHeaders() {
+        return load().getVersion() >= EntryHeader.FIRST_VERSION;
     }
 
     private long getByteCount() {
@@ -218,7 +225,8 @@ public final class Chunk {
     EncodedEntry readEntry(long index) {
         RecordFile source = load();
         int offset = (int) (index - firstIndex);
-        return new EncodedEntry(entries.get(offset), readRecord(source, positions.getLong(offset)));
+        return new EncodedEntry(
+                entries.get(offset), EntryHeader.removeHeader(readRecord(source, positions.getLong(offset))));
     }
 
     /** See {@link EntryLog#findRange}. */
@@ -235,8 +243,14 @@ public final class Chunk {
     }
 
     public void append(EncodedEntry entry) {
-        positions.add(load().append(entry.bytes()));
+        byte[] payload = hasEntryHeaders()
+                ? new EntryHeader(getEndIndex(), appendedRowsEnd).encodePayload(entry.bytes())
+                : entry.bytes();
+        positions.add(load().append(payload));
         entries.add(entry.entry());
+        if (entry.entry() instanceof LogEntry.Segment segment) {
+            appendedRowsEnd = Math.max(appendedRowsEnd, segment.rowsEnd());
+        }
     }
 
     /** Appends the index, the summary and the trailer, or throws and appends none of them. */
@@ -281,6 +295,7 @@ public final class Chunk {
         streamIndex = null;
         sealedStreams = null;
         summary = null;
+        appendedRowsEnd = computeRowsEnd();
         resetScrub();
     }
 
@@ -430,13 +445,14 @@ public final class Chunk {
             if (Byte.toUnsignedInt(payload[0]) == INDEX_TAG) {
                 indexPosition = position;
             } else {
-                entries.add(LogEntry.read(new WireReader(payload)));
+                entries.add(LogEntry.read(new WireReader(EntryHeader.removeHeader(payload))));
                 positions.add(position);
             }
         });
         if (indexPosition > 0 && !readSummary(source)) {
             source.discardUnsynced(indexPosition);
         }
+        appendedRowsEnd = computeRowsEnd();
         file = source;
     }
 }

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.LongFunction;
 import org.australis.core.io.Storage;
@@ -41,7 +42,7 @@ final class ChunkSalvage {
     /**
      * Returns the closed runs, or throws and leaves none. It closes the source.
      *
-     * @param priorRowsEnd replaces that value of a damaged header; {@code Timestamps.END} if it is unknown, which leaves no run
+     * @param priorRowsEnd replaces that value of a damaged header; {@code Timestamps.END} if it is unknown
      * @param maxRowsEnd a time after every row of the chunk up to the checkpoint
      */
     List<Chunk> copyRuns(long firstIndex, long priorRowsEnd, long maxRowsEnd) {
@@ -57,10 +58,7 @@ final class ChunkSalvage {
                     ? priorRowsEnd
                     : new WireReader(header, headerBytes - Long.BYTES, Long.BYTES).readLong();
             SequencedMap<Long, LogEntry> index = Chunk.tryReadIndex(source);
-            if (rowsEnd == Timestamps.END) {
-                return List.of();
-            }
-            if (index.isEmpty()) {
+            if (index.isEmpty() || rowsEnd == Timestamps.END) {
                 copySequentially(headerPosition + RecordFile.RECORD_OVERHEAD_BYTES + headerBytes, maxRowsEnd);
             } else {
                 copyByIndex(index);
@@ -85,28 +83,50 @@ final class ChunkSalvage {
             }
             byte[] payload = tryRead(entry.getKey());
             if (payload != null) {
-                appendEntry(new EncodedEntry(segment, payload));
+                appendEntry(new EncodedEntry(segment, EntryHeader.removeHeader(payload)));
             } else if (!trySkipEntry(segment.rowsEnd())) {
                 return;
             }
         }
     }
 
-    /** Without an index, a damaged record is known to be one entry only if an intact entry follows at its stated size. */
     private void copySequentially(long firstPosition, long maxRowsEnd) {
-        for (long position = firstPosition; ; ) {
+        for (long position = firstPosition; position < source.size(); ) {
             byte[] payload = tryRead(position);
-            boolean isDamaged = payload == null;
-            if (isDamaged) {
-                position += source.readRecordSize(position);
-                payload = source.tryRead(position);
+            if (payload == null) {
+                position = skipDamage(position, maxRowsEnd);
+                continue;
             }
-            if (payload == null || !Chunk.isEntry(payload) || (isDamaged && !trySkipEntry(maxRowsEnd))) {
+            EntryHeader header = EntryHeader.tryRead(new WireReader(payload));
+            if (header != null) {
+                rowsEnd = header.priorRowsEnd();
+            }
+            if (!Chunk.isEntry(payload) || rowsEnd == Timestamps.END) {
                 return;
             }
-            appendEntry(EncodedEntry.decode(payload));
+            appendEntry(EncodedEntry.decode(EntryHeader.removeHeader(payload)));
             position += RecordFile.RECORD_OVERHEAD_BYTES + payload.length;
         }
+    }
+
+    /** Advances {@link #nextIndex} to the next intact entry. Returns its position, or the file's size if the copying ends. */
+    private long skipDamage(long damagePosition, long maxRowsEnd) {
+        long position = damagePosition + source.readRecordSize(damagePosition);
+        byte[] payload = source.tryRead(position);
+        if (payload != null && Chunk.isEntry(payload) && EntryHeader.tryRead(new WireReader(payload)) == null) {
+            // In version 1, the damage is known to be one entry only if an intact one follows at its stated size.
+            return trySkipEntry(maxRowsEnd) ? position : source.size();
+        }
+        position = source.findNextRecord(damagePosition, reader -> {
+            EntryHeader header = EntryHeader.tryRead(reader);
+            return header != null && header.index() > nextIndex && header.index() <= checkpointIndex + 1;
+        });
+        if (position < source.size()) {
+            currentRun = null;
+            nextIndex = Objects.requireNonNull(EntryHeader.tryRead(new WireReader(source.read(position))))
+                    .index();
+        }
+        return position;
     }
 
     private byte @Nullable [] tryRead(long position) {

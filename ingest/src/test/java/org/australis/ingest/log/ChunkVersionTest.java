@@ -1,0 +1,66 @@
+package org.australis.ingest.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.BEGINNING;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.core.io.Environment;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.RecordFile;
+import org.australis.testkit.SimulatedProcess;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An unsealed chunk of format version 1, whose records have no {@link EntryHeader}. */
+class ChunkVersionTest {
+    private static final String PATH = "log/0000000000000000001.log";
+    private static final int ENTRY_COUNT = 4;
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final SimulatedProcess process = world.addProcess("node", "region");
+    private final Environment environment = process.start();
+    private final List<Long> positions = new ArrayList<>();
+
+    @BeforeEach
+    void writeChunk() {
+        RecordFile file = RecordFile.open(environment.storage(), PATH, new FileFormat("AILG", 1));
+        file.append(Chunk.encodeHeader(1, BEGINNING));
+        for (int index = 1; index <= ENTRY_COUNT; index++) {
+            positions.add(file.append(createEntry(index).bytes()));
+        }
+        file.sync(file::close);
+        world.runFor(SECOND);
+    }
+
+    @Test
+    void logContinuesInANewChunk() {
+        EntryLog log = openLog();
+        log.append(createEntry(ENTRY_COUNT + 1));
+
+        assertThat(log.findChunkStart(ENTRY_COUNT + 1)).isEqualTo(ENTRY_COUNT + 1);
+        for (int index = 1; index <= ENTRY_COUNT + 1; index++) {
+            assertThat(log.readEntry(index).bytes())
+                    .isEqualTo(createEntry(index).bytes());
+        }
+    }
+
+    @Test
+    void entriesAfterADamagedOneAreKept() {
+        process.getDisk().corruptFile(PATH, positions.get(1) + RecordFile.RECORD_OVERHEAD_BYTES);
+        EntryLog log = openLog();
+
+        assertThat(log.getGaps()).containsExactly(new LogGap(2, 3, BEGINNING));
+        assertThat(log.readEntry(3).bytes()).isEqualTo(createEntry(3).bytes());
+    }
+
+    private EntryLog openLog() {
+        return new EntryLog(environment, "log", 1 << 20, ENTRY_COUNT, BEGINNING, null);
+    }
+
+    private static EncodedEntry createEntry(int index) {
+        return EncodedEntry.encode(new LogEntry.Fence(index));
+    }
+}
