@@ -175,7 +175,12 @@ public final class Chunk {
 
     /** Returns whether entries should go to a new chunk: this one is large, or its records have no {@link EntryHeader}. */
     boolean isFull(long maxBytes) {
-        return !entries.isEmpty() && (getByteCount() >= maxBytes || !hasEntryHeaders());
+        long headerBytes = (long) entries.size() * EntryHeader.BYTES;
+        return !entries.isEmpty() && (getByteCount() - headerBytes >= maxBytes || !hasEntryHeaders());
+    }
+
+    boolean isFromFirstRelease() {
+        return !load().hasSyncMarker();
     }
 
     private boolean hasEntryHeaders() {

@@ -4,9 +4,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.LongFunction;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Timestamps;
@@ -21,6 +21,7 @@ final class ChunkSalvage {
     private final long checkpointIndex;
     private final List<Chunk> runs = new ArrayList<>();
     private @Nullable Chunk currentRun;
+    private long sourceFirstIndex;
     private long nextIndex;
 
     /** A time after every row before {@link #nextIndex}. */
@@ -46,6 +47,7 @@ final class ChunkSalvage {
      * @param maxRowsEnd a time after every row of the chunk up to the checkpoint
      */
     List<Chunk> copyRuns(long firstIndex, long priorRowsEnd, long maxRowsEnd) {
+        sourceFirstIndex = firstIndex;
         nextIndex = firstIndex;
         try {
             // A damaged file header does not tell whether a sync marker follows it.
@@ -97,9 +99,8 @@ final class ChunkSalvage {
                 position = skipDamage(position, maxRowsEnd);
                 continue;
             }
-            EntryHeader header = EntryHeader.tryRead(new WireReader(payload));
-            if (header != null) {
-                rowsEnd = header.priorRowsEnd();
+            if (EntryHeader.isPresent(payload)) {
+                rowsEnd = EntryHeader.read(new WireReader(payload)).priorRowsEnd();
             }
             if (!Chunk.isEntry(payload) || rowsEnd == Timestamps.END) {
                 return;
@@ -113,20 +114,27 @@ final class ChunkSalvage {
     private long skipDamage(long damagePosition, long maxRowsEnd) {
         long position = damagePosition + source.readRecordSize(damagePosition);
         byte[] payload = source.tryRead(position);
-        if (payload != null && Chunk.isEntry(payload) && EntryHeader.tryRead(new WireReader(payload)) == null) {
+        if (payload != null && Chunk.isEntry(payload) && !EntryHeader.isPresent(payload) && !isSummary(payload)) {
             // In version 1, the damage is known to be one entry only if an intact one follows at its stated size.
             return trySkipEntry(maxRowsEnd) ? position : source.size();
         }
-        position = source.findNextRecord(damagePosition, reader -> {
-            EntryHeader header = EntryHeader.tryRead(reader);
-            return header != null && header.index() > nextIndex && header.index() <= checkpointIndex + 1;
-        });
+        position = source.findNextRecord(
+                damagePosition, reader -> EntryHeader.hasIndexIn(reader, nextIndex + 1, checkpointIndex + 1));
         if (position < source.size()) {
             currentRun = null;
-            nextIndex = Objects.requireNonNull(EntryHeader.tryRead(new WireReader(source.read(position))))
-                    .index();
+            nextIndex = EntryHeader.read(new WireReader(source.read(position))).index();
         }
         return position;
+    }
+
+    /** The summary follows a damaged index, and has no tag. It begins with the number of the entries before it. */
+    private boolean isSummary(byte[] payload) {
+        WireReader reader = new WireReader(payload);
+        try {
+            return ChunkSummary.read(reader).entryCount() == nextIndex - sourceFirstIndex && reader.remaining() == 0;
+        } catch (AustralisException _) {
+            return false;
+        }
     }
 
     private byte @Nullable [] tryRead(long position) {

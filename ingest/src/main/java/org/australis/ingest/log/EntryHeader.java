@@ -1,9 +1,9 @@
 package org.australis.ingest.log;
 
 import java.util.Arrays;
+import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The prefix of an entry's record in a chunk. It locates the entry in the log even if all earlier records are damaged.
@@ -17,18 +17,32 @@ record EntryHeader(long index, long priorRowsEnd) {
     /** No entry begins with it, so a record can be decoded without the version in the file header. */
     private static final byte TAG = (byte) 0xFE;
 
-    private static final int BYTES = 1 + 2 * Long.BYTES;
+    static final int BYTES = 1 + 2 * Long.BYTES;
 
-    /** Returns the header at the start of a record's payload, or null if it has none. */
-    static @Nullable EntryHeader tryRead(WireReader reader) {
-        return reader.remaining() > BYTES && (byte) reader.readByte() == TAG
-                ? new EntryHeader(reader.readLong(), reader.readLong())
-                : null;
+    static boolean isPresent(byte[] payload) {
+        return payload.length > BYTES && payload[0] == TAG;
+    }
+
+    /** Reads the header at the start of a record's payload, or throws CORRUPT. */
+    static EntryHeader read(WireReader reader) {
+        if ((byte) reader.readByte() != TAG) {
+            throw AustralisException.corrupt("the record does not begin with the tag of an entry header");
+        }
+        return new EntryHeader(reader.readLong(), reader.readLong());
+    }
+
+    /** Returns whether unverified bytes begin with a header whose index is in {@code [minIndex, maxIndex]}. */
+    static boolean hasIndexIn(WireReader reader, long minIndex, long maxIndex) {
+        if (reader.remaining() <= BYTES || (byte) reader.readByte() != TAG) {
+            return false;
+        }
+        long index = reader.readLong();
+        return index >= minIndex && index <= maxIndex;
     }
 
     /** Returns the encoded entry in the payload of a record of any version. */
     static byte[] removeHeader(byte[] payload) {
-        return payload[0] == TAG ? Arrays.copyOfRange(payload, BYTES, payload.length) : payload;
+        return isPresent(payload) ? Arrays.copyOfRange(payload, BYTES, payload.length) : payload;
     }
 
     byte[] encodePayload(byte[] entryBytes) {

@@ -56,8 +56,25 @@ class ChunkVersionTest {
         assertThat(log.readEntry(3).bytes()).isEqualTo(createEntry(3).bytes());
     }
 
+    @Test
+    void summaryAfterADamagedIndexIsNoEntry() {
+        long indexPosition = process.getDisk().getFileSize(PATH);
+        EntryLog log = openLog();
+        log.append(createEntry(ENTRY_COUNT + 1));
+        log.sync(log::close);
+        world.runFor(SECOND);
+        process.getDisk().corruptFile(PATH, 0);
+        process.getDisk().corruptFile(PATH, indexPosition + RecordFile.RECORD_OVERHEAD_BYTES);
+
+        assertThat(openLog(ENTRY_COUNT + 1).getGaps()).isEmpty();
+    }
+
     private EntryLog openLog() {
-        return new EntryLog(environment, "log", 1 << 20, ENTRY_COUNT, BEGINNING, null);
+        return openLog(ENTRY_COUNT);
+    }
+
+    private EntryLog openLog(long checkpointIndex) {
+        return new EntryLog(environment, "log", 1 << 20, checkpointIndex, BEGINNING, null);
     }
 
     private static EncodedEntry createEntry(int index) {
