@@ -1,15 +1,14 @@
 # N211: an `--exec` program that cannot be started consumes alerts
 
-Status: open
+Status: fixed
 
 The reader tester, a model, found it. A script without execute permission consumed all 20 alerts.
 
 **Cause.** The fix of N49 proved only that the shell starts, and exit codes 126 and 127 did not stop the dispatch.
 
-**Fix.** The shell checks the command's first word before the alert is acknowledged, so the reported case consumes none. Exit code 126 or
-127 stops the dispatch.
+**Fix.** The shell checks the command's first word, and the interpreter in its `#!` line, before the alert is acknowledged. A command that has
+started and then exits with 126 or 127 has failed, and may have had its effect, so it is not retried. It stops the dispatch.
 
-**Still open.** A missing interpreter or later program consumes up to 16 alerts per run. Restoring them would break "at most once", since
-a command can exit with 127 after it has had its effect.
+**Cost.** Two more processes before each command.
 
-**Test.** `UnstartableCommandTest`. Its case with a missing interpreter is expected to fail.
+**Test.** `UnstartableCommandTest`.

@@ -27,7 +27,7 @@ final class TriggerRunner {
             Pattern.compile("\\s*((?:[\\p{L}\\w./~+$@:-]|'[^']*'|\"[^\"`(\\\\]*\")++)(?=$|[\\s;|&])(?!\\s*\\()");
 
     /**
-     * Checks that the shell word $3 is executable, opens file $1, writes a line, and runs command $2 once it has read one.
+     * Checks that the shell word $3 and its interpreter are executable, opens file $1, writes a line, and runs command $2 once it has read one.
      * Ctrl-C reaches the whole process group, so it is ignored.
      */
     private static final String LAUNCH_SCRIPT = """
@@ -39,7 +39,18 @@ final class TriggerRunner {
                     *) command -v -- "$1" >/dev/null ;;
                 esac || { printf '%s: not found or not executable\\n' "$1" >&2; exit 127; }
             }
-            eval "check_program $3"
+            check_command() {
+                check_program "$1"
+                path=$(command -v -- "$1")
+                case $path in */*) ;; *) return ;; esac
+                [ -r "$path" ] && [ "$(head -c 2 <"$path")" = '#!' ] || return
+                IFS= read -r line <"$path"
+                set -f
+                set -- ${line#??}
+                case $1 in /*) check_program "$1" ;; esac
+                case $#:$1:$2 in *:-* | *=*) ;; 2:*/env:*) check_program "$2" ;; esac
+            }
+            eval "check_command $3"
             exec 3<"$1"
             echo
             read -r _ || exit

@@ -9,7 +9,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class UnstartableCommandTest extends SingleNodeFixture {
@@ -21,14 +20,18 @@ class UnstartableCommandTest extends SingleNodeFixture {
     }
 
     @Test
-    void missingInterpreterStopsTheDispatch() throws IOException {
-        assertThat(countConsumedAlerts("stopped", "/absent/sh", "rwx------")).isLessThanOrEqualTo(16);
+    void missingLaterProgramStopsTheDispatch() throws IOException {
+        assertThat(countConsumedAlerts("stopped", "/bin/sh\nexec /absent/program", "rwx------"))
+                .isBetween(1, 16);
     }
 
     @Test
-    @ExpectedToFail(value = "N211", withExceptions = AssertionError.class)
     void missingInterpreterConsumesNoAlert() throws IOException {
         assertThat(countConsumedAlerts("absent", "/absent/sh", "rwx------")).isZero();
+        assertThat(countConsumedAlerts("searched", " /usr/bin/env absent-interpreter", "rwx------"))
+                .isZero();
+        assertThat(countConsumedAlerts("carriage_return", "/bin/sh\r", "rwx------"))
+                .isZero();
     }
 
     @Test
@@ -62,7 +65,7 @@ class UnstartableCommandTest extends SingleNodeFixture {
         createAlerts(table);
         Path log = Files.createFile(directory.resolve(table + ".log"));
         runScript(table, interpreter, permissions, log).assertFailure("--exec");
-        runScript(table, "/bin/sh", "rwx------", log).assertSuccess();
+        runScript(table, "/usr/bin/env sh", "rwx------", log).assertSuccess();
         return ALERT_COUNT - Files.readAllLines(log).size();
     }
 
