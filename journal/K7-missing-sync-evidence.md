@@ -11,10 +11,13 @@ lost with its `synced-*` file looked never synced.
 
 **Fix.** Fixed: a last record whose sectors were all written, or whose length has one flipped bit, is damage. An ingest copy with
 a checkpoint and no `synced-*` file is unrepaired. No fix is possible for the rest, because two histories leave the same bytes: a
-synced record of b29907f that is truncated or zeroed equals a torn one, and a spool without both files equals one that never had
-them. A pause of b29907f is logged as ordinary empty segments, and its checkpoint has no trace of it; deriving it from
+synced record of b29907f that is truncated or zeroed equals a torn one.
+A pause of b29907f is logged as ordinary empty segments, and its checkpoint has no trace of it; deriving it from
 `PauseChange` entries would work only until they are trimmed, and was not tried.
 
 **Test.** `RecordFileRecoveryTest.flippedBitInTheLastRecordOfTheFirstReleaseIsDamage`,
 `LostChunkTest.chunkThatIsLostWithItsRangeFileIsDamageToo`. Expected to fail:
 `RecordFileRecoveryTest.truncatedSyncedRecordOfTheFirstReleaseIsDamage`.
+
+**Spools.** Fixed: after its first sync, a spool has a marker outside the directory of its files, so a missing `synced-*` file or directory is
+damage. `ingest` also detects the loss of a whole spool (N270). `LostSpoolFileTest` shows it.

@@ -1,5 +1,6 @@
 package org.australis.client.source;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,10 +32,22 @@ final class SpoolFiles {
     private final NavigableMap<Long, RecordFile> files = new TreeMap<>();
     private final SyncedRange syncedRange;
 
+    /** An empty file outside the directory, which exists once the {@link SyncedRange} is durable. */
+    private final String markerPath;
+
+    private boolean hasSyncedMarker;
+
     SpoolFiles(Storage storage, String directory) {
         this.storage = storage;
         this.directory = directory;
         FileFormats.requireReadable(storage, directory);
+        markerPath = "sync-markers/synced-" + directory;
+        if (storage.exists(markerPath) && !SyncedRange.exists(storage, directory)) {
+            throw AustralisException.corrupt(
+                    "the spool is damaged: " + directory + " has no synced-* file, so other files may be"
+                            + " missing too. Restore it, or move " + markerPath
+                            + " out of the spool directory and send the unacknowledged rows again");
+        }
         syncedRange = new SyncedRange(storage, directory);
     }
 
@@ -91,7 +104,7 @@ final class SpoolFiles {
         long first = Math.clamp(firstNeededFile, files.firstKey(), last);
         syncFilesFrom(
                 Math.clamp(syncedRange.getLast() + 1, first, last),
-                () -> syncedRange.update(first, last, () -> {
+                () -> updateRange(first, last, () -> {
                     while (hasDeletableFile(first)) {
                         Map.Entry<Long, RecordFile> oldest = files.pollFirstEntry();
                         oldest.getValue().close();
@@ -104,6 +117,30 @@ final class SpoolFiles {
     void close() {
         files.values().forEach(RecordFile::close);
         files.clear();
+    }
+
+    private void updateRange(long first, long last, Runnable callback) {
+        syncedRange.update(first, last, () -> {
+            if (hasSyncedMarker || files.isEmpty()) {
+                callback.run();
+            } else {
+                syncMarker(callback);
+            }
+        });
+    }
+
+    /** On a full disk, a later sync creates the marker, since only {@code callback} can free space. */
+    private void syncMarker(Runnable callback) {
+        Storage.File marker;
+        try {
+            marker = storage.open(markerPath);
+        } catch (UncheckedIOException _) {
+            callback.run();
+            return;
+        }
+        hasSyncedMarker = true;
+        marker.sync(callback);
+        marker.close();
     }
 
     /** Does not call back after {@link #close}, because another spool may own the directory by then. */
@@ -157,8 +194,9 @@ final class SpoolFiles {
     private AustralisException createDamageError(AustralisException cause) {
         return new AustralisException(
                 AustralisException.Code.CORRUPT,
-                "the spool is damaged: " + cause.getMessage() + ". Restore that file, or move it and "
-                        + syncedRange.getPath() + " out of the spool directory and send its unacknowledged rows again",
+                "the spool is damaged: " + cause.getMessage() + ". Restore that file, or move it, "
+                        + syncedRange.getPath() + " and " + markerPath
+                        + " out of the spool directory and send its unacknowledged rows again",
                 cause);
     }
 

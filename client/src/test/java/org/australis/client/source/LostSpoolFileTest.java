@@ -30,7 +30,10 @@ class LostSpoolFileTest {
             }
             String path = "spool/00000000000" + fileNumber;
             loss.applyTo(process.start().storage(), path);
-            String markerPath = process.getDisk().listFiles().getLast();
+            String markerPath = process.getDisk().listFiles().stream()
+                    .filter(file -> file.startsWith("spool/synced-"))
+                    .findFirst()
+                    .orElseThrow();
 
             for (int startCount = 0; startCount < 2; startCount++) {
                 assertThatThrownBy(() -> openSpool(process))
@@ -40,6 +43,9 @@ class LostSpoolFileTest {
             Storage storage = process.start().storage();
             storage.delete(path);
             storage.delete(markerPath);
+            assertThatThrownBy(() -> openSpool(process))
+                    .hasMessageContainingAll("the spool is damaged", "sync-markers/synced-spool");
+            process.start().storage().delete("sync-markers/synced-spool");
             openSpool(process).sync(() -> {});
             world.runFor(SECOND);
             assertThat(openSpool(process).listWrittenEntries()).hasSize(2);
