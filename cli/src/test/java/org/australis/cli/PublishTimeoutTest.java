@@ -116,6 +116,52 @@ class PublishTimeoutTest extends SingleNodeFixture {
                 .contains("published 1 records");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rows", "changes"})
+    void anEarlierStartTimeCorrectsOneFromWhichNothingWasPublished(String kind) throws Exception {
+        String name = "future_" + kind;
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+        String config = "--kafka-config=" + broker.getConfigFile();
+        String changes = "--changes=" + kind.equals("changes");
+        try (CommandProcess publisher = startCommand(
+                "publish", name + "_rows", "--topic", name, config, changes, "--from=2072-01-01T00:00:02Z")) {
+            publisher.waitForOutput("publishing from");
+        }
+        runCommand("ingest", name, writeFile("1,1,10", "3,1,30"), "--close").assertSuccess();
+
+        assertThat(runCommand("publish", name + "_rows", "--topic", name, config, changes, "--from", formatTime(2))
+                        .assertSuccess()
+                        .errors())
+                .contains("published 1 records");
+    }
+
+    @Test
+    void aStartTimeBeforeTheRetainedRecordIsNotKept() throws Exception {
+        createTable("early", 1);
+        broker.createTopic("early", 1);
+        runCommand("sql", "-e", "CREATE QUERY brief WITH (replicas = 1, retention = '1s') AS SELECT n FROM early")
+                .assertSuccess();
+        int second = 1;
+        do {
+            second += 60;
+            runWithInput("ts,n\n" + formatTime(second) + ",1\n", "ingest", "early")
+                    .assertSuccess();
+            Thread.sleep(500);
+        } while (runCommand("subscribe", "brief", "--from", formatTime(0), "--until", formatTime(1))
+                        .exitCode()
+                == 0);
+        String config = "--kafka-config=" + broker.getConfigFile();
+        runCommand("publish", "brief", "--topic=early", config, "--from", formatTime(0))
+                .assertFailure("is retained from");
+
+        try (CommandProcess publisher =
+                startCommand("publish", "brief", "--topic=early", config, "--from", formatTime(second))) {
+            assertThat(publisher.waitForOutput("publishing from (\\S+) to").group(1))
+                    .isEqualTo(formatTime(second));
+        }
+    }
+
     private static CommandResult publishRow(String name) throws Exception {
         createTable(name, 1);
         broker.createTopic(name, 1);

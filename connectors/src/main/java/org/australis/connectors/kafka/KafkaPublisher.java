@@ -37,6 +37,9 @@ public final class KafkaPublisher {
     private final StateTopic stateTopic;
     private final long queryId;
     private boolean hasConnected;
+
+    /** Whether this run has had a record, or has advanced its position. */
+    private boolean hasAdvanced;
     /** When the open transaction began, or null. */
     private @Nullable Long transactionNanos;
 
@@ -59,10 +62,15 @@ public final class KafkaPublisher {
                 hasConnected = true;
                 List<byte[]> state = stateTopic.loadState();
                 EventEncoder encoder = createEncoder(state);
-                if (state.isEmpty()) {
-                    commitRecords(producer, List.of(), encoder.saveState());
+                // An earlier --from corrects the stored one while nothing is published. A later one would skip rows.
+                if (state.isEmpty()
+                        || (stateTopic.isInitial()
+                                && output.from() != Timestamps.BEGINNING
+                                && output.from() < encoder.getResumeTime())) {
+                    publishFromStart(producer, state.isEmpty() ? new byte[0] : state.getFirst());
+                } else {
+                    publishUntilDrop(producer, encoder);
                 }
-                publishUntilDrop(producer, encoder);
                 messages.accept("the output has ended; published " + committedRecordCount + " records");
                 return;
             } catch (KafkaException exception) {
@@ -82,6 +90,20 @@ public final class KafkaPublisher {
         return output.publishesChanges()
                 ? new AlertEncoder(output.from(), output.withdrawalDelayNanos(), state)
                 : new StableRowEncoder(output.from(), state);
+    }
+
+    /** Stores {@code --from}, and restores {@code previousState} if the record does not reach back to it. */
+    private void publishFromStart(KafkaProducer<byte[], byte[]> producer, byte[] previousState) {
+        EventEncoder encoder = createEncoder(List.of());
+        commitRecords(producer, List.of(), encoder.saveState(), true);
+        try {
+            publishUntilDrop(producer, encoder);
+        } catch (AustralisException exception) {
+            if (exception.code() == AustralisException.Code.NOT_FOUND && !hasAdvanced) {
+                commitRecords(producer, List.of(), new EventEncoder.StateEntry(0, previousState), true);
+            }
+            throw exception;
+        }
     }
 
     /** A drop ends the output. After a purge, the last rows may be unpublished, and describing the query fails too. */
@@ -105,13 +127,15 @@ public final class KafkaPublisher {
                 "publishing from " + Timestamps.format(encoder.getResumeTime()) + " to topic '" + output.topic() + "'");
         try (Subscriber subscriber = client.subscribe(
                 output.query(), new RecordCursor(stateTopic.getFirstId(), encoder.getResumeTime(), Timestamps.END))) {
+            long startTime = encoder.getResumeTime();
             long commitNanos = System.nanoTime();
             while (subscriber.hasNext()) {
                 List<EventEncoder.Message> records = encodeQueuedEvents(subscriber, encoder);
+                hasAdvanced |= !records.isEmpty() || encoder.getResumeTime() > startTime;
                 if (!records.isEmpty()
                         || encoder.getResumeTime() == Timestamps.END
-                        || System.nanoTime() - commitNanos >= IDLE_COMMIT_INTERVAL_NANOS) {
-                    commitRecords(producer, records, encoder.saveState());
+                        || (hasAdvanced && System.nanoTime() - commitNanos >= IDLE_COMMIT_INTERVAL_NANOS)) {
+                    commitRecords(producer, records, encoder.saveState(), false);
                     commitNanos = System.nanoTime();
                 }
             }
@@ -132,14 +156,17 @@ public final class KafkaPublisher {
 
     @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send has failed.
     private void commitRecords(
-            KafkaProducer<byte[], byte[]> producer, List<EventEncoder.Message> records, EventEncoder.StateEntry state) {
+            KafkaProducer<byte[], byte[]> producer,
+            List<EventEncoder.Message> records,
+            EventEncoder.StateEntry state,
+            boolean isInitial) {
         transactionNanos = System.nanoTime();
         producer.beginTransaction();
         for (EventEncoder.Message message : records) {
             producer.send(new ProducerRecord<>(
                     output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()));
         }
-        producer.send(stateTopic.createRecord(state));
+        producer.send(stateTopic.createRecord(state, isInitial));
         producer.commitTransaction();
         transactionNanos = null;
         committedRecordCount += records.size();

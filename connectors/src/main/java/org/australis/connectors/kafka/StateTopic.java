@@ -30,10 +30,18 @@ final class StateTopic {
     private final TopicPartition partition;
     private final Consumer<String> messages;
     private long firstId;
+    private boolean isInitial;
 
-    /** {@code firstId} is 0 before version 3. */
+    /** {@code firstId} is 0 before version 3. {@code isInitial} tells that the state is only the start time, and nothing is published. */
     private record StoredState(
-            int version, String query, String topic, boolean changes, int index, byte[] state, long firstId) {}
+            int version,
+            String query,
+            String topic,
+            boolean changes,
+            int index,
+            byte[] state,
+            long firstId,
+            boolean isInitial) {}
 
     StateTopic(KafkaOutput output, long firstId, Consumer<String> messages) {
         this.firstId = firstId;
@@ -42,8 +50,9 @@ final class StateTopic {
         partition = new TopicPartition(output.stateTopic(), 0);
     }
 
-    /** Returns the committed entries from the last snapshot on. Call it after {@code initTransactions} has ended the earlier run's transaction. */
+    /** Returns the committed entries from the last snapshot on. Call it after {@code initTransactions} has ended the earlier run's transaction. An empty initial entry stands for no state. */
     List<byte[]> loadState() throws InterruptedException {
+        isInitial = false;
         List<byte[]> entries = new ArrayList<>();
         try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
             TopicConsumer.listPartitions(consumer, output.topic());
@@ -56,6 +65,7 @@ final class StateTopic {
                 }
             }
         }
+        entries.removeIf(entry -> entry.length == 0 && isInitial);
         return entries;
     }
 
@@ -64,7 +74,12 @@ final class StateTopic {
         return firstId;
     }
 
-    ProducerRecord<byte[], byte[]> createRecord(EventEncoder.StateEntry entry) {
+    /** Returns whether the loaded state is only the start time. */
+    boolean isInitial() {
+        return isInitial;
+    }
+
+    ProducerRecord<byte[], byte[]> createRecord(EventEncoder.StateEntry entry, boolean isInitialEntry) {
         StoredState stored = new StoredState(
                 VERSION,
                 output.query(),
@@ -72,7 +87,8 @@ final class StateTopic {
                 output.publishesChanges(),
                 entry.index(),
                 entry.bytes(),
-                firstId);
+                firstId,
+                isInitialEntry);
         byte[] key = (entry.index() + " " + output.transactionalId()).getBytes(StandardCharsets.UTF_8);
         return new ProducerRecord<>(partition.topic(), partition.partition(), key, Json.encode(stored));
     }
@@ -86,6 +102,7 @@ final class StateTopic {
                 entries.clear();
             }
             entries.add(validateState(stored));
+            isInitial = stored.isInitial();
             firstId = stored.firstId() == 0 ? firstId : stored.firstId();
         }
     }

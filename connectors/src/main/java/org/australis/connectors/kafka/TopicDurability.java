@@ -26,10 +26,14 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** Gives another topic at least the replica count and the durability settings of a reference topic. */
 final class TopicDurability {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** How long the metadata may lack a requested replica before the reassignment counts as cancelled. */
+    private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofSeconds(3);
 
     /** For each setting, whether its first value is less durable than its second. */
     private static final Map<String, BiPredicate<String, String>> IS_WEAKER_BY_SETTING = Map.of(
@@ -131,10 +135,17 @@ final class TopicDurability {
     /** A broker that is not in sync with the reference topic either, as when it is down, is not waited for. */
     private void waitForReplicas(TopicPartition partition, List<Integer> brokerIds)
             throws ExecutionException, InterruptedException {
+        long assignmentDeadlineNanos = System.nanoTime() + ASSIGNMENT_TIMEOUT.toNanos();
         while (!listIds(fetchPartition(partition).isr())
                 .containsAll(listIds(fetchReferencePartition().isr()).stream()
                         .filter(brokerIds::contains)
                         .toList())) {
+            if (listIds(fetchPartition(partition).replicas()).containsAll(brokerIds)) {
+                assignmentDeadlineNanos = System.nanoTime() + ASSIGNMENT_TIMEOUT.toNanos();
+            } else if (System.nanoTime() - assignmentDeadlineNanos > 0) {
+                throw new TimeoutException(
+                        "the reassignment of " + partition + " to the brokers " + brokerIds + " is not in progress");
+            }
             Thread.sleep(POLL_INTERVAL);
         }
     }
