@@ -1,6 +1,6 @@
 # N37: `--max-lag` passed the producers' backlog
 
-Status: fixed
+Status: open
 
 Found by the connectors tester, a model. Rows that producers had kept during a broker's restart were late.
 
@@ -8,8 +8,11 @@ Found by the connectors tester, a model. Rows that producers had kept during a b
 
 **Fix.** `OutageTracker` suspends it for the length of the outage, at most 10 s, plus the lag.
 
-**Costs and limits.** A quiet topic is stable that much later. Kafka cannot tell whether a producer still has records, so one that
-reconnects later is still late. So is the second of two producers that share a partition, if their backlogs exceed
-`--max-disorder`.
+**Costs.** A quiet topic is stable that much later.
 
-**Tests.** `OutageTrackerTest`.
+**Still open, and no fix is possible.** The suspension is only a grace period. A producer that reconnects after it is late. So is the second
+of two producers that share a partition, if their backlogs exceed `--max-disorder`. Until it reconnects, a producer with a backlog sends the
+brokers nothing, exactly as one without rows does. `--max-lag` must advance the boundary for the second, in bounded time, and so also does for
+the first. Only the producer can tell them apart, with a marker. The late rows are reported as bad rows, and remain in Kafka.
+
+**Tests.** `OutageTrackerTest`. Its `theClockWaitsForAProducerWithALongerBackoff` is expected to fail.

@@ -2,6 +2,8 @@ package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.australis.runtime.Directories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -149,6 +152,31 @@ class KafkaInputTest extends SingleNodeFixture {
         runCommand(createCommand("prefixed", "--exit-at-end", "--marker={\"boundary\""))
                 .assertSuccess();
         assertThat(readRecordUntil("prefixed", 4)).isEqualTo("1,11,1");
+    }
+
+    /** The first run fails at the late row, before a periodic commit covers it. */
+    @Test
+    void aRestartOnAnotherMachineRejectsTheRowThatTheClockHasRejected() throws Exception {
+        createTableAndTopic("migrated");
+        String[] options = {"--max-lag=100ms", "--max-disorder=1h", "--on-error=skip"};
+        sendValues("migrated", 0, formatJson(1, 1));
+        try (CommandProcess agent = startCommand(createCommand("migrated", options[0], options[1]));
+                KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            producer.partitionsFor("migrated");
+            readRecordUntil("migrated", 2);
+            Instant time = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+            runCommand("subscribe", "migrated_rows", "--stable-only", "--until", time.plusMillis(1))
+                    .assertSuccess();
+            producer.send(new ProducerRecord<>("migrated", "{\"ts\":\"" + time + "\",\"n\":2}"))
+                    .get();
+            assertThat(agent.waitForExit()).isOne();
+        }
+        Directories.deleteRecursively(directory.resolve("boundaries"));
+
+        assertThat(runCommand(createCommand("migrated", options[0], options[1], options[2], "--exit-at-end", "--close"))
+                        .errors())
+                .doesNotContain("error");
+        assertThat(readRecord("migrated")).isEqualTo("1,11,1");
     }
 
     private static void createTableAndTopic(String name) throws Exception {

@@ -51,6 +51,8 @@ final class KafkaFeed implements RowFeed {
     private long requestedBoundary = Timestamps.BEGINNING;
 
     private @Nullable KafkaFuture<Integer> partitionCountRequest;
+    private boolean hasUncommittedClockBoundary;
+    private boolean hasAcknowledgement;
     private long requestNanos = System.nanoTime();
     private long inputStart = Timestamps.END;
     private long boundary = Timestamps.BEGINNING;
@@ -124,6 +126,7 @@ final class KafkaFeed implements RowFeed {
     @Override
     public void recordAcknowledgement(long time) {
         acknowledgedBoundary = time;
+        hasAcknowledgement = true;
         if (System.nanoTime() - commitNanos >= COMMIT_INTERVAL_NANOS) {
             commitNanos = System.nanoTime();
             consumer.commitInBackground(collectOffsets());
@@ -189,6 +192,14 @@ final class KafkaFeed implements RowFeed {
     }
 
     private void fetchRecords(long timeoutNanos) throws InterruptedException {
+        // Before the first acknowledgement, a commit would hide missing input from the next run.
+        if (hasUncommittedClockBoundary && (hasAcknowledgement || describeMissingInput() == null)) {
+            if (!consumer.tryCommitOffsets(collectOffsets())) {
+                probe.reportReachability(false);
+                return;
+            }
+            hasUncommittedClockBoundary = false;
+        }
         readers.forEach((partition, reader) -> consumer.setPaused(
                 partition,
                 reader.hasEnded() || reader.cursor.countLeadingRecords(boundary) > MAX_LEADING_RECORD_COUNT));
@@ -201,7 +212,7 @@ final class KafkaFeed implements RowFeed {
             long clockBoundary = input.boundaries().computeClockBoundary();
             Map<TopicPartition, Long> offsets = probe.probeHighWatermarks(readers.keySet());
             if (!offsets.isEmpty() && outages.recordAnswer(System.nanoTime())) {
-                offsets.forEach((partition, offset) ->
+                offsets.forEach((partition, offset) -> hasUncommittedClockBoundary |=
                         Objects.requireNonNull(readers.get(partition)).offerClockBoundary(offset, clockBoundary));
             }
             clockNanos = System.nanoTime();

@@ -1,7 +1,10 @@
 package org.australis.connectors.kafka;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -12,17 +15,27 @@ import org.australis.core.value.Values;
  *
  * @param position every row before its offset is acknowledged
  * @param readOffset a row before it whose time is before {@code acknowledgedTime} is acknowledged too; a later one is late
+ * @param clockBoundaries those of {@code --max-lag} on which an unacknowledged segment may depend, in offset order
  */
-record PartitionCheckpoint(Position position, long readOffset, long acknowledgedTime) {
+record PartitionCheckpoint(
+        Position position, long readOffset, long acknowledgedTime, List<ClockBoundary> clockBoundaries) {
     private static final String FORMAT_NAME = "australis/";
-    private static final String FORMAT = FORMAT_NAME + "1";
+
+    /** Version 1 has no clock boundaries. */
+    private static final String FORMAT = FORMAT_NAME + "2";
+
+    /** From {@code offset} on, a row before {@code time} is late. */
+    record ClockBoundary(long offset, long time) {}
 
     /** An offset, and the state of the disorder filter before the record that has it. */
     record Position(long offset, long latestTime, long boundary) {}
 
     static PartitionCheckpoint createAt(long offset) {
         return new PartitionCheckpoint(
-                new Position(offset, Timestamps.BEGINNING, Timestamps.BEGINNING), offset, Timestamps.BEGINNING);
+                new Position(offset, Timestamps.BEGINNING, Timestamps.BEGINNING),
+                offset,
+                Timestamps.BEGINNING,
+                List.of());
     }
 
     /** Returns the time from which a topic that resumes at {@code checkpoints} has every row, or END if that is unknown. */
@@ -44,7 +57,7 @@ record PartitionCheckpoint(Position position, long readOffset, long acknowledged
         if (!metadata.startsWith(FORMAT_NAME)) {
             return createAt(committed.offset());
         }
-        if (!metadata.matches(FORMAT + "( -?\\d+){4}")) {
+        if (!metadata.matches(FORMAT_NAME + "[12]( -?\\d+){4}( \\d+ -?\\d+)*")) {
             throw AustralisException.corrupt("the committed offset has the metadata " + Values.quoteText(metadata)
                     + "; expected the format " + FORMAT);
         }
@@ -52,13 +65,21 @@ record PartitionCheckpoint(Position position, long readOffset, long acknowledged
                 .skip(1)
                 .mapToLong(Long::parseLong)
                 .toArray();
-        return new PartitionCheckpoint(new Position(committed.offset(), fields[0], fields[1]), fields[2], fields[3]);
+        List<ClockBoundary> clockBoundaries = new ArrayList<>();
+        for (int index = 4; index < fields.length; index += 2) {
+            clockBoundaries.add(new ClockBoundary(fields[index], fields[index + 1]));
+        }
+        return new PartitionCheckpoint(
+                new Position(committed.offset(), fields[0], fields[1]), fields[2], fields[3], clockBoundaries);
     }
 
     OffsetAndMetadata encodeOffset() {
         return new OffsetAndMetadata(
                 position.offset(),
                 FORMAT + " " + position.latestTime() + " " + position.boundary() + " " + readOffset + " "
-                        + acknowledgedTime);
+                        + acknowledgedTime
+                        + clockBoundaries.stream()
+                                .map(boundary -> " " + boundary.offset() + " " + boundary.time())
+                                .collect(Collectors.joining()));
     }
 }

@@ -2,10 +2,13 @@ package org.australis.connectors.kafka;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
+import org.australis.connectors.kafka.PartitionCheckpoint.ClockBoundary;
 import org.australis.connectors.kafka.PartitionCheckpoint.Position;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -17,16 +20,26 @@ import org.australis.core.time.Timestamps;
 final class PartitionCursor {
     private static final String RESTORED_ORIGIN = "an earlier run";
 
+    /** That many fit Kafka's default {@code offset.metadata.max.bytes} of 4096. */
+    private static final int MAX_CLOCK_BOUNDARY_COUNT = 90;
+
     private final DisorderFilter filter;
     private final PartitionCheckpoint start;
     private final Deque<Position> unacknowledgedPositions = new ArrayDeque<>();
     private final Deque<Position> leadingPositions = new ArrayDeque<>();
+
+    /** The last applied one, and those under which a record was rejected. A replay without the others accepts the same rows. */
+    private final Deque<ClockBoundary> appliedClockBoundaries = new ArrayDeque<>();
+
+    private final Deque<ClockBoundary> pendingClockBoundaries;
+    private boolean hasRejectedSinceClockBoundary;
     private Position acknowledgedPosition;
     private long offset;
 
     PartitionCursor(DisorderFilter filter, PartitionCheckpoint start) {
         this.filter = filter;
         this.start = start;
+        pendingClockBoundaries = new ArrayDeque<>(start.clockBoundaries());
         acknowledgedPosition = start.position();
         offset = acknowledgedPosition.offset();
         filter.restoreLatestTime(acknowledgedPosition.latestTime());
@@ -55,12 +68,35 @@ final class PartitionCursor {
         filter.advanceBoundary(boundary, origin);
     }
 
+    List<ClockBoundary> listPendingClockBoundaries() {
+        return List.copyOf(pendingClockBoundaries);
+    }
+
+    /** Adds {@code boundary} to the checkpoints, unless an earlier one still waits for its records or there is no room. */
+    boolean tryAddClockBoundary(ClockBoundary boundary) {
+        return pendingClockBoundaries.isEmpty()
+                && appliedClockBoundaries.size() < MAX_CLOCK_BOUNDARY_COUNT
+                && (appliedClockBoundaries.isEmpty()
+                        || boundary.time() > appliedClockBoundaries.getLast().time())
+                && pendingClockBoundaries.add(boundary);
+    }
+
+    /** Applies the first pending clock boundary, once its offset is reached. */
+    void applyClockBoundary() {
+        if (!hasRejectedSinceClockBoundary) {
+            appliedClockBoundaries.pollLast();
+        }
+        hasRejectedSinceClockBoundary = false;
+        appliedClockBoundaries.add(pendingClockBoundaries.removeFirst());
+        filter.advanceBoundary(appliedClockBoundaries.getLast().time(), DisorderFilter.CLOCK_ORIGIN);
+    }
+
     /** Returns the unacknowledged rows of the chunk that ends before {@code nextOffset}. */
     Batch acceptChunk(RowChunk chunk, long nextOffset, Consumer<Rejection> rejections) {
         if (offset >= start.readOffset()) {
             filter.advanceBoundary(start.acknowledgedTime(), RESTORED_ORIGIN);
         }
-        Batch rows = filter.filterRows(chunk, rejections);
+        Batch rows = filter.filterRows(chunk, rejections.andThen(_ -> hasRejectedSinceClockBoundary = true));
         if (nextOffset > offset) {
             offset = nextOffset;
             Position position = new Position(offset, filter.getLatestTime(), filter.getBoundary());
@@ -86,6 +122,12 @@ final class PartitionCursor {
                 && unacknowledgedPositions.getFirst().latestTime() < time) {
             acknowledgedPosition = unacknowledgedPositions.removeFirst();
         }
-        return new PartitionCheckpoint(acknowledgedPosition, Math.max(offset, start.readOffset()), time);
+        appliedClockBoundaries.removeIf(boundary -> boundary.time() <= time);
+        return new PartitionCheckpoint(
+                acknowledgedPosition,
+                Math.max(offset, start.readOffset()),
+                time,
+                Stream.concat(appliedClockBoundaries.stream(), pendingClockBoundaries.stream())
+                        .toList());
     }
 }

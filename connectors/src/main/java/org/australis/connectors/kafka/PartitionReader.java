@@ -1,7 +1,9 @@
 package org.australis.connectors.kafka;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -9,12 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.input.MessageConverter;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
+import org.australis.connectors.kafka.PartitionCheckpoint.ClockBoundary;
 import org.australis.core.batch.Batch;
-import org.australis.core.time.Timestamps;
 
 /** Cuts the fetched records of one partition into chunks, and converts them in the background. */
 final class PartitionReader {
@@ -26,17 +27,20 @@ final class PartitionReader {
     private final Queue<PendingChunk> chunks;
     private long submittedOffset;
 
-    /** The boundary that holds once the records before {@code clockOffset} are read, or BEGINNING. */
-    private long clockBoundary = Timestamps.BEGINNING;
+    /** Those of the cursor's pending clock boundaries that no chunk applies yet. */
+    private final Deque<ClockBoundary> clockBoundaries;
 
-    private long clockOffset;
-
-    /** The records of a partition before {@code nextOffset}, after which {@code clockBoundary} holds. */
+    /** The records of a partition before {@code nextOffset}, after which a clock boundary may hold. */
     record PendingChunk(
-            PartitionCursor cursor, CompletableFuture<RowChunk> conversion, long nextOffset, long clockBoundary) {
+            PartitionCursor cursor,
+            CompletableFuture<RowChunk> conversion,
+            long nextOffset,
+            boolean appliesClockBoundary) {
         Batch takeRows(Consumer<Rejection> rejections) {
             Batch rows = cursor.acceptChunk(conversion.join(), nextOffset, rejections);
-            cursor.advanceBoundary(clockBoundary, DisorderFilter.CLOCK_ORIGIN);
+            if (appliesClockBoundary) {
+                cursor.applyClockBoundary();
+            }
             return rows;
         }
     }
@@ -48,6 +52,7 @@ final class PartitionReader {
         this.endOffset = endOffset;
         this.chunks = chunks;
         submittedOffset = cursor.getOffset();
+        clockBoundaries = new ArrayDeque<>(cursor.listPendingClockBoundaries());
         if (cursor.isResumed()) {
             converter.markResumed();
         }
@@ -66,7 +71,9 @@ final class PartitionReader {
             }
             byte[] value = Objects.requireNonNullElse(record.value(), TOMBSTONE);
             boolean isMarker = converter.isMarker(value);
-            if (isMarker || (submittedOffset < cursor.getReplayEnd() && record.offset() >= cursor.getReplayEnd())) {
+            if (isMarker
+                    || isClockBoundaryDue(record.offset())
+                    || (submittedOffset < cursor.getReplayEnd() && record.offset() >= cursor.getReplayEnd())) {
                 submitValues(values, offsets);
                 submitPosition(record.offset());
             }
@@ -79,35 +86,37 @@ final class PartitionReader {
         submitValues(values, offsets);
     }
 
-    /** Takes {@code boundary}, which holds from {@code offset} on, unless an earlier one is still waiting for its records. */
-    void offerClockBoundary(long offset, long boundary) {
-        if (clockBoundary == Timestamps.BEGINNING) {
-            clockOffset = offset;
-            clockBoundary = boundary;
-        }
+    /**
+     * Returns whether it takes {@code time}, which holds from {@code offset} on. The caller must then commit a checkpoint before
+     * it submits anything, so that a restart on any machine rejects the same records.
+     */
+    boolean offerClockBoundary(long offset, long time) {
+        ClockBoundary boundary = new ClockBoundary(Math.max(offset, submittedOffset), time);
+        return cursor.tryAddClockBoundary(boundary) && clockBoundaries.add(boundary);
     }
 
     /** Passes the offsets before {@code position} that have no record, such as those of aborted transactions. */
     void submitPosition(long position) {
         long nextOffset = Math.max(submittedOffset, Math.min(position, endOffset));
-        long dueBoundary = Timestamps.BEGINNING;
-        if (nextOffset >= clockOffset) {
-            dueBoundary = clockBoundary;
-            clockBoundary = Timestamps.BEGINNING;
-        }
-        if (nextOffset > submittedOffset || dueBoundary != Timestamps.BEGINNING) {
+        while (nextOffset > submittedOffset || isClockBoundaryDue(nextOffset)) {
+            boolean isDue = isClockBoundaryDue(nextOffset);
+            if (isDue) {
+                clockBoundaries.removeFirst();
+            }
             submittedOffset = nextOffset;
-            chunks.add(new PendingChunk(
-                    cursor, CompletableFuture.completedFuture(RowChunk.EMPTY), nextOffset, dueBoundary));
+            chunks.add(new PendingChunk(cursor, CompletableFuture.completedFuture(RowChunk.EMPTY), nextOffset, isDue));
         }
+    }
+
+    private boolean isClockBoundaryDue(long offset) {
+        return !clockBoundaries.isEmpty() && clockBoundaries.getFirst().offset() <= offset;
     }
 
     private void submitValues(List<byte[]> values, LongArrayList offsets) {
         if (!values.isEmpty()) {
             submittedOffset = offsets.topLong() + 1;
             Supplier<RowChunk> task = converter.prepareConversion(List.copyOf(values), offsets.toLongArray());
-            chunks.add(new PendingChunk(
-                    cursor, CompletableFuture.supplyAsync(task), submittedOffset, Timestamps.BEGINNING));
+            chunks.add(new PendingChunk(cursor, CompletableFuture.supplyAsync(task), submittedOffset, false));
             values.clear();
             offsets.clear();
         }

@@ -22,6 +22,8 @@ import org.australis.core.time.Timestamps;
 /** A consumer that is assigned all partitions of one topic. It joins no group, so blocking causes no rebalance. */
 final class TopicConsumer implements AutoCloseable {
 
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
+
     private final KafkaInput input;
     private final KafkaConsumer<byte[], byte[]> consumer;
     /** The first retained offset of each partition that has deleted records and no committed offset. */
@@ -117,6 +119,16 @@ final class TopicConsumer implements AutoCloseable {
                         .accept("cannot commit the offsets of group '" + input.group() + "': " + error.getMessage());
             }
         });
+    }
+
+    /** Returns false if the commit has timed out. */
+    boolean tryCommitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        try {
+            consumer.commitSync(offsets, COMMIT_TIMEOUT);
+            return true;
+        } catch (RetriableException _) {
+            return false;
+        }
     }
 
     void commitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {

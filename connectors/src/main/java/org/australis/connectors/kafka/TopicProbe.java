@@ -42,11 +42,16 @@ final class TopicProbe implements AutoCloseable {
                 new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
         Map<TopicPartition, Long> offsets =
                 waitForResult(requestOffsets(partitions, options)).orElse(Map.of());
-        if (offsets.isEmpty() == isReachable) {
-            isReachable = !isReachable;
+        reportReachability(!offsets.isEmpty());
+        return offsets;
+    }
+
+    /** Prints a message if it has changed. */
+    void reportReachability(boolean hasAnswered) {
+        if (hasAnswered != isReachable) {
+            isReachable = hasAnswered;
             input.messages().accept(isReachable ? "Kafka answers again" : "Kafka does not answer; retrying");
         }
-        return offsets;
     }
 
     KafkaFuture<Integer> requestPartitionCount() {

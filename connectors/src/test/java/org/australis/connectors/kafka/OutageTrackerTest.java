@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageTrackerTest {
     private final OutageTracker tracker = new OutageTracker(5 * Timestamps.SECOND, 0);
@@ -13,6 +14,13 @@ class OutageTrackerTest {
         assertThat(findFirstClockSecond(0)).isEqualTo(5);
         assertThat(findFirstClockSecond(8)).isEqualTo(8 + 3 + 5);
         assertThat(findFirstClockSecond(100)).isEqualTo(100 + 10 + 5);
+    }
+
+    /** A producer with {@code reconnect.backoff.max.ms=30000} delivers its backlog up to 30 s after the outage. */
+    @Test
+    @ExpectedToFail(value = "N37", withExceptions = AssertionError.class)
+    void theClockWaitsForAProducerWithALongerBackoff() {
+        assertThat(findFirstClockSecond(100)).isGreaterThan(100 + 30);
     }
 
     /** Kafka answers once per second from {@code firstSecond} on. */
