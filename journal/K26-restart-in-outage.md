@@ -1,6 +1,6 @@
 # K26: A restart fails, or reads nothing in an outage
 
-Status: open
+Status: fixed
 
 Known from the project's journal, docs and tests. A row beyond `--max-lag` made the restart fail with a conflict. A restart in an
 outage reads nothing.
@@ -10,8 +10,17 @@ outage reads nothing.
 **Fix.** The digests of N31 end the conflict on the same machine. A bad line still ends `--follow` at each restart, as `--on-error
 fail` demands, but no longer loses a row.
 
-**Still open.** Reading without a node needs a stored definition of the table, which was not attempted. The digests do not move to
-another machine.
+A pipe or socket agent stores the table's description. If no node answers within 5 s, it spools with that one. It cuts no segment
+until a node has confirmed the definition, and then adds the streams that were created meanwhile.
+
+A Kafka agent commits each clock boundary with its offset before it applies, in version 2 of the offset's metadata. The metadata keeps
+the unacknowledged ones under which a record was rejected, and the last one. A restart on any machine so rejects the same records.
+
+**Costs and limits.** `--max-lag` costs a synchronous commit every 200 ms, and reading waits while the group's coordinator is down. The
+metadata holds 90 boundaries; beyond that, the clock waits for acknowledgements. The first run of a token on a machine needs a node, since
+it cannot parse rows without the table's columns.
 
 **Tests.** `SpooledRowsTest.aRowThatTheClockHasRejectedIsRejectedAgain`,
-`SourceOutageTest.anAgentThatRestartsWithoutANodeListens`, which is expected to fail.
+`SourceOutageTest.anAgentThatRestartsWithoutANodeListens`,
+`anAgentThatRestartsWithoutANodeSpoolsItsPipeAndThenCoversANewerStream`,
+`KafkaInputTest.aRestartOnAnotherMachineRejectsTheRowThatTheClockHasRejected`.

@@ -9,6 +9,8 @@ agent's token.
 
 **Considered, not built.** Linux lists the owner of a socket in `/proc/net`. A sender that has already closed its socket, as `nc` and
 most UDP senders do, may no longer be listed with its owner, so that check would lose valid rows. It would also refuse a pipeline
-that runs as another user. A Unix domain socket would be a new interface.
+that runs as another user. A Unix domain socket would be a new interface. A trial on Linux confirmed that the entry of a closed TCP
+sender has lost its inode before its connection is accepted. A datagram carries no credentials at all. Without an identity, the listener can
+only refuse every plain sender, including the documented `pipeline | nc localhost 9000`.
 
 **Tests.** `ListenCommandTest.aLoopbackSenderWithoutCredentialsIsRefused`, which is expected to fail.

@@ -6,12 +6,16 @@ Found by the client tester, a model. The record had id 600 instead of 1234600.
 
 **Cause.** The start of the line was only in memory.
 
-**Fix.** `ResumablePipeStream` keeps it in a file that is named after the anonymous pipe, and the next run begins with it.
+**Fix.** On Linux, `PipeLineStream` examines a pipe with `tee(2)` and consumes only whole lines. An incomplete line stays in the
+pipe, so it lives exactly as long as its producer's output. That covers named pipes, `--no-spool` and a kill at any time.
 
-**Costs and limits.** A small write per read that ends within a line.
+**Failed attempt.** The first fix kept the start of the line in a file. A named pipe keeps its identity when its producer restarts,
+so the fragment could corrupt the first line, and a kill could fall between the read and the write.
 
-**Still open.** A named pipe keeps its identity when its producer restarts too, and the fragment would then corrupt the first
-line. So named pipes, `--no-spool` and systems other than Linux are not covered. Nor is a kill between a read and that write.
+**Costs.** Each byte is copied twice. While a line is incomplete, the pipe is polled, at most 5 ms apart. A pipe that one line fills
+is enlarged. A line beyond 256 KiB, or beyond the kernel's limit for pipes, is consumed in parts.
 
-**Tests.** `UnboundedInputTest.theNextReaderOfAPipeGetsTheStartOfAnIncompleteLine`,
-`SourceOutageTest.aRestartContinuesWithinALineOfANamedPipe`, which is expected to fail.
+**Still open.** Other systems have no call that examines a pipe without consuming it.
+
+**Tests.** `PipeLineStreamTest`, `SourceOutageTest.aRestartContinuesWithinALineOfANamedPipe`, and expected to fail,
+`PipeLineStreamTest.anIncompleteLineStaysInThePipeOutsideLinux`.

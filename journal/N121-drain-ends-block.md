@@ -9,8 +9,11 @@ Found by the client tester, a model. The record had 50 of a block's 100 rows.
 **Fix.** A spool notes that its input has markers. Empty input then keeps its held rows, unless it has `--until` or `--close`.
 Without markers, the end of an input is the only sign of completeness, so empty input still sends all rows.
 
-**Open.** The loss is fixed, but `ingest TABLE < /dev/null` is promised to send every spooled row. A segment declares its span
-complete, so a part of a block cannot be sent without refusing the rest. `AgentRestartTest.emptyInputSendsTheRowsOfAnIncompleteBlock`
+**Open, and no fix is possible.** The loss is fixed, but `ingest TABLE < /dev/null` is promised to send every spooled row. Let the spool
+hold a row at time 4 of a block that began at 2. Either the block has no more rows, or its producer will continue with a row at 3.
+The empty run sees the same in both cases. The stable record is in time order and never changes, so once it has the row at 4, it cannot
+take the row at 3. Sending thus breaks the promise that a producer may continue, and loses a row; keeping only delays one. Storing the rows
+in the cluster without a boundary would not put them in the record either. `--until` supplies the missing fact. `AgentRestartTest.emptyInputSendsTheRowsOfAnIncompleteBlock`
 is expected to fail.
 
 **Tests.** `SpooledRowsTest.emptyInputDoesNotEndTheBlockOfAnEarlierRun`.

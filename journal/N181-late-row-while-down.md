@@ -1,6 +1,6 @@
 # N181: A late row that no run has read fails each restart
 
-Status: open
+Status: fixed
 
 Found by the source tester, a model. A `--follow --max-lag --on-error skip` agent exited with a conflict.
 
@@ -8,6 +8,9 @@ Found by the source tester, a model. A `--follow --max-lag --on-error skip` agen
 
 **Fix.** A row in a committed span after its stream's `rowsEnd` repeats nothing, so it is late.
 
-**Open.** An unread late row before the latest committed row, and within `--max-disorder`, still conflicts. That needs the read position to be synced before each segment, which was not tried.
+For an earlier row, `ReadPosition` stores the last line read and the boundary before each segment with rows. A row after that line and
+before that boundary is late. The line's digest ties the position to the file's content.
 
-**Tests.** `AgentRestartTest.aRestartSkipsAnUnreadLateRowAfterTheLatestCommittedRow`, and expected to fail, `aRestartSkipsAnUnreadLateRowBeforeTheLatestCommittedRow`.
+**Costs.** With `--follow --max-lag`, two more syncs precede each segment with rows.
+
+**Tests.** `AgentRestartTest.aRestartSkipsAnUnreadLateRowAfterTheLatestCommittedRow`, `aRestartSkipsAnUnreadLateRowBeforeTheLatestCommittedRow`.

@@ -147,14 +147,15 @@ final class IngestCommand implements Callable<Integer> {
         KafkaInput topic = kafka.topic == null ? null : createKafkaInput(kafka.topic, options, messages);
         List<Input> inputs = follow && !paths.contains(InputFiles.STANDARD_INPUT)
                 ? List.of(Input.fromGrowingFile(paths.getFirst()))
-                : InputFiles.createIngestInputs(paths, noSpool ? null : options.spoolRoot());
+                : InputFiles.createIngestInputs(paths);
         // Live input may not repeat the rows that earlier runs have rejected.
         OpenOption[] rejectsOptions = options.mode() != IngestOptions.Mode.FILES
                 ? new OpenOption[] {StandardOpenOption.CREATE, StandardOpenOption.APPEND}
                 : new OpenOption[0];
         try (AustralisClient client = cluster.connect("source");
                 RejectionLog rejections = rejectionOptions.openLog(paths, messages, rejectsOptions)) {
-            Ingest ingest = new Ingest(client, table.toLowerCase(Locale.ROOT), options, messages::println);
+            Ingest ingest =
+                    new Ingest(client, cluster.readToken(), table.toLowerCase(Locale.ROOT), options, messages::println);
             requireUsage(
                     !ingest.isReferenceTable() || (options.streams().isEmpty() && !isEndless() && topic == null),
                     "'" + table
@@ -205,12 +206,13 @@ final class IngestCommand implements Callable<Integer> {
                 "--brokers, --kafka-config, --group and --exit-at-end need --topic");
     }
 
-    private IngestOptions createOptions(List<Path> paths) {
+    private IngestOptions createOptions(List<Path> paths) throws IOException {
 
         return new IngestOptions(
                 layout.collectLayoutOptions(),
                 new StreamSelection(streams, sites, allStreams),
                 selectMode(paths),
+                findInputId(paths),
                 new BoundaryOptions(maxDisorder, maxLag, listen.senderCount),
                 Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
                 close ? Timestamps.END : until,
@@ -220,6 +222,16 @@ final class IngestCommand implements Callable<Integer> {
                 // The name of a table's spool directory has no dot.
                 spoolDirectory == null ? null : spoolDirectory.resolve(".boundaries"),
                 listBoundaryDirectories());
+    }
+
+    private @Nullable String findInputId(List<Path> paths) throws IOException {
+        return switch (selectMode(paths)) {
+            case FILES, UNREPEATABLE -> null;
+            case TOPIC ->
+                "topic '" + kafka.topic + "' of " + kafka.loadSettings().selectValue(kafka.brokers, "bootstrap.servers")
+                        + " in group '" + kafka.loadSettings().selectValue(group, "group.id") + "'";
+            case REPEATABLE, FOLLOWED_FILE -> InputFiles.findInputId(paths.getFirst());
+        };
     }
 
     private IngestOptions.Mode selectMode(List<Path> paths) {

@@ -1,5 +1,7 @@
 package org.australis.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,8 +9,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.australis.connectors.ingest.IngestOptions;
 import org.australis.connectors.input.Input;
-import org.australis.connectors.input.ResumablePipeStream;
+import org.australis.connectors.input.PipeLineStream;
 import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +22,13 @@ final class InputFiles {
 
     private InputFiles() {}
 
-    /** Like {@link #createInputs}, and marks each input that is not a regular file as a pipe. {@code spoolRoot} keeps an incomplete line. */
-    static List<Input> createIngestInputs(List<Path> files, @Nullable Path spoolRoot) throws IOException {
-        String pipeId = files.equals(List.of(STANDARD_INPUT)) ? findStandardInputPipeId() : null;
-        if (spoolRoot != null && pipeId != null) {
-            // The directory exists by the first read, unless the table is a reference table.
-            Path fragmentFile = spoolRoot.resolve(".line-" + pipeId);
+    /** Like {@link #createInputs}, and marks each input that is not a regular file as a pipe. */
+    static List<Input> createIngestInputs(List<Path> files) throws IOException {
+        if (files.equals(List.of(STANDARD_INPUT)) && isStandardInputPipe()) {
             return List.of(new Input(
                     "standard input",
                     "-",
-                    (input, context) -> context.readText(
-                            input,
-                            Files.isWritable(spoolRoot) ? new ResumablePipeStream(System.in, fragmentFile) : System.in),
+                    (input, context) -> context.readText(input, new PipeLineStream(null, context.activity())),
                     Input.Framing.PIPE));
         }
         List<Input> inputs = createInputs(files);
@@ -43,16 +41,33 @@ final class InputFiles {
         return inputs;
     }
 
-    /** Returns null unless standard input is an anonymous pipe on Linux. A named one may have a new producer by the next run. */
-    private static @Nullable String findStandardInputPipeId() throws IOException {
-        Path descriptor = Path.of("/proc/self/fd/0");
+    /** Returns an id that each process of this machine has for {@code file}. For standard input, it is null unless that is a pipe on Linux. */
+    static @Nullable String findInputId(Path file) throws IOException {
+        if (!file.equals(STANDARD_INPUT)) {
+            // A path such as /dev/fd/63 has a different meaning in each process.
+            return PipeLineStream.isSupported(file)
+                    ? formatPipeId(file)
+                    : file.toAbsolutePath().normalize().toString();
+        }
+        if (!isStandardInputPipe()) {
+            return null;
+        }
+        String target = Files.readSymbolicLink(Path.of("/proc/self/fd/0")).toString();
         Path bootId = Path.of("/proc/sys/kernel/random/boot_id");
-        String target = Files.isSymbolicLink(descriptor)
-                ? Files.readSymbolicLink(descriptor).toString()
-                : "";
-        return target.startsWith("pipe:") && Files.isReadable(bootId)
-                ? Files.readString(bootId).strip() + "-" + target.replaceAll("\\D", "")
-                : null;
+        return target.startsWith(IngestOptions.ANONYMOUS_PIPE_PREFIX) && Files.isReadable(bootId)
+                ? target + " of boot " + Files.readString(bootId).strip()
+                : formatPipeId(STANDARD_INPUT_DEVICE);
+    }
+
+    private static String formatPipeId(Path pipe) throws IOException {
+        return "the pipe " + Files.getAttribute(pipe, "fileKey");
+    }
+
+    /** A program that embeds the command may have replaced {@code System.in}. */
+    private static boolean isStandardInputPipe() throws IOException {
+        return System.in instanceof FileInputStream stream
+                && stream.getFD().equals(FileDescriptor.in)
+                && PipeLineStream.isSupported(STANDARD_INPUT_DEVICE);
     }
 
     /** Returns the inputs of one table. A file that is listed twice is refused, since its rows would count twice. */

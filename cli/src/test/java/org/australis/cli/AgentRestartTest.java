@@ -131,7 +131,6 @@ class AgentRestartTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N181", withExceptions = AssertionError.class)
     void aRestartSkipsAnUnreadLateRowBeforeTheLatestCommittedRow() throws Exception {
         assertRestartSkipsRow("disordered", 0.5);
     }

@@ -25,6 +25,13 @@ final class CommandProcess implements AutoCloseable {
     CommandProcess(Path directory, List<String> jvmOptions, Class<?> mainClass, Object... arguments)
             throws IOException {
         log = Files.createTempFile(directory, "process", ".log");
+        process = new ProcessBuilder(createCommand(jvmOptions, mainClass, arguments))
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+    }
+
+    static List<String> createCommand(List<String> jvmOptions, Class<?> mainClass, Object... arguments) {
         List<String> command =
                 new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
         command.addAll(jvmOptions);
@@ -35,10 +42,7 @@ final class CommandProcess implements AutoCloseable {
                 System.getProperty("java.class.path"),
                 mainClass.getName()));
         Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
-        process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
+        return command;
     }
 
     /** Waits until the output matches, and returns the match. It fails if the process ends first. */
@@ -67,6 +71,19 @@ final class CommandProcess implements AutoCloseable {
     void requireNoFailure() throws IOException {
         if (!process.isAlive()) {
             assertThat(process.exitValue()).as(Files.readString(log)).isZero();
+        }
+    }
+
+    boolean isAlive() {
+        return process.isAlive();
+    }
+
+    /** Sends a signal such as STOP, unless the process has ended. */
+    void sendSignal(String name) throws IOException, InterruptedException {
+        if (process.isAlive()) {
+            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
+                    .start()
+                    .waitFor();
         }
     }
 

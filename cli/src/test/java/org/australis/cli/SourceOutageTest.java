@@ -20,7 +20,6 @@ import org.australis.runtime.ClusterDirectory;
 import org.australis.server.NodeServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sources whose segments cannot all commit at once. */
 @Timeout(90)
@@ -119,7 +118,6 @@ class SourceOutageTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "K26", withExceptions = AssertionError.class)
     void anAgentThatRestartsWithoutANodeListens() throws Exception {
         createTable("isolated", 1);
         runWithInput(formatRows("1,1,10"), "ingest", "isolated").assertSuccess();
@@ -132,7 +130,6 @@ class SourceOutageTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N119", withExceptions = AssertionError.class)
     void aRestartContinuesWithinALineOfANamedPipe() throws Exception {
         createTable("named", 1);
         Path pipe = directory.resolve("named.pipe");
@@ -147,6 +144,27 @@ class SourceOutageTest extends SingleNodeFixture {
             try (CommandProcess _ = startCommand(command)) {
                 assertThat(readRecordUntil("named", 5)).isEqualTo("1,11,30 1,11,41");
             }
+        }
+    }
+
+    @Test
+    void anAgentThatRestartsWithoutANodeSpoolsItsPipeAndThenCoversANewerStream() throws Exception {
+        createTable("offline", 1);
+        runWithInput(formatRows("1,1,10"), "ingest", "offline").assertSuccess();
+        runCommand("sql", "-e", "CREATE STREAM '2' INTO offline WITH (site = '12', start = 'earliest')")
+                .assertSuccess();
+        Path pipe = directory.resolve("offline.pipe");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        node.close();
+        try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                CommandProcess agent = startCommand("ingest", "offline", pipe, "--follow", "--all-streams")) {
+            try {
+                producer.write(StandardCharsets.UTF_8.encode(formatRows("3,1,30", "9,1,90")));
+                assertThat(agent.waitForOutput("rows read 2|retrying").group()).isEqualTo("rows read 2");
+            } finally {
+                restartNode();
+            }
+            assertThat(readRecordUntil("offline", 8)).isEqualTo("1,11,10 1,11,30");
         }
     }
 

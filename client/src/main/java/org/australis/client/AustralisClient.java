@@ -175,7 +175,11 @@ public final class AustralisClient implements AutoCloseable {
 
     /** Opens a source. Throws CONFLICT if another source has the spool directory of {@code options} open. */
     public Source openSource(String table, SourceOptions options) {
-        TableDefinition definition = describeTable(table).definition();
+        return openSource(describeTable(table).definition(), options);
+    }
+
+    /** Like {@link #openSource(String, SourceOptions)}, but needs no reachable node. */
+    public Source openSource(TableDefinition definition, SourceOptions options) {
         if (definition.reference()) {
             throw AustralisException.invalid(
                     "'" + definition.name() + "' is a reference table; it is loaded once and has no streams");

@@ -1,36 +1,31 @@
 package org.australis.connectors.ingest;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
-import org.australis.runtime.security.SecretFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link StreamHistory} of each stream of one table, in {@code TABLE.CREATION_TIME.v1.json}. It outlives the runs, so
- * that a later one detects that the cluster lacks spans that were sent. Concurrent runs merge their updates under a file
- * lock.
+ * The {@link StreamHistory} of each stream of one table. It outlives the runs, so that a later one detects that the cluster
+ * lacks spans that were sent. A run writes {@code TABLE.CREATION_TIME.stream-DIGEST/v1.json}, named after a stream that
+ * it has locked, so no run waits for another. Readers merge all of these files, and that of earlier releases.
  */
 final class BoundaryFile {
     private static final String SUFFIX = "v1.json";
-    /** A file lock does not exclude the threads of one process. */
-    private static final Object PROCESS_LOCK = new Object();
+    /** Each file has its own directory, since a listing may omit an entry that is being replaced. */
+    private static final String DIRECTORY_PREFIX = "stream-";
 
     private record Group(List<String> streams, StreamHistory history) {}
 
@@ -45,6 +40,7 @@ final class BoundaryFile {
     private final Map<String, StreamHistory> intents = new HashMap<>();
 
     private Map<String, StreamHistory> loadedHistories = Map.of();
+    private @Nullable String ownSuffix;
     private boolean isSynced = true;
 
     BoundaryFile(StateFiles files) {
@@ -54,7 +50,13 @@ final class BoundaryFile {
     /** Reads the file, once this run has locked {@code streams}. */
     void loadHistories(List<String> streams) {
         loadedHistories = new HashMap<>();
-        for (Path path : files.listCopies(SUFFIX)) {
+        if (ownSuffix == null && !streams.isEmpty()) {
+            ownSuffix = DIRECTORY_PREFIX + StateFiles.computeDigest(Collections.min(streams)) + "/" + SUFFIX;
+        }
+        List<Path> paths = new ArrayList<>(files.listCopies(SUFFIX));
+        files.listSuffixes(DIRECTORY_PREFIX)
+                .forEach(directory -> paths.addAll(files.listCopies(directory + "/" + SUFFIX)));
+        for (Path path : paths) {
             try {
                 mergeHistories(loadedHistories, readHistories(path));
             } catch (IOException exception) {
@@ -86,7 +88,7 @@ final class BoundaryFile {
 
     /** Returns false, and keeps the updates, if no directory is writable. */
     boolean syncUpdates() {
-        if (!isSynced && files.writeCopies(SUFFIX, this::writeUpdates)) {
+        if (!isSynced && ownSuffix != null && files.writeCopies(ownSuffix, this::writeUpdates)) {
             isSynced = true;
             updates.keySet().retainAll(lockedHistories.keySet());
             mergeHistories(lockedHistories, updates);
@@ -101,22 +103,15 @@ final class BoundaryFile {
     }
 
     private void writeUpdates(Path path) throws IOException {
-        synchronized (PROCESS_LOCK) {
-            try (FileChannel lockChannel = FileChannel.open(Path.of(path + ".lock"), CREATE, WRITE);
-                    FileLock _ = lockChannel.lock();
-                    FileChannel directoryChannel = FileChannel.open(Objects.requireNonNull(path.getParent()))) {
-                Map<String, StreamHistory> histories = readHistories(path);
-                histories.putAll(lockedHistories);
-                mergeHistories(histories, updates);
-                mergeHistories(histories, intents);
-                Map<StreamHistory, List<String>> streamsByHistory =
-                        histories.keySet().stream().collect(Collectors.groupingBy(histories::get));
-                List<Group> groups = new ArrayList<>();
-                streamsByHistory.forEach((history, streams) -> groups.add(new Group(streams, history)));
-                SecretFiles.writeSecret(path, Json.MAPPER.writeValueAsString(new Content(groups)));
-                directoryChannel.force(true);
-            }
-        }
+        Map<String, StreamHistory> histories = readHistories(path);
+        histories.putAll(lockedHistories);
+        mergeHistories(histories, updates);
+        mergeHistories(histories, intents);
+        Map<StreamHistory, List<String>> streamsByHistory =
+                histories.keySet().stream().collect(Collectors.groupingBy(histories::get));
+        List<Group> groups = new ArrayList<>();
+        streamsByHistory.forEach((history, streams) -> groups.add(new Group(streams, history)));
+        StateFiles.replaceFile(path, new Content(groups));
     }
 
     private static Map<String, StreamHistory> readHistories(Path path) throws IOException {

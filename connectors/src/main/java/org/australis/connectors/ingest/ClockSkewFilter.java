@@ -1,13 +1,12 @@
 package org.australis.connectors.ingest;
 
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.schema.ClockSkew;
@@ -30,23 +29,38 @@ final class ClockSkewFilter implements ChunkFilter {
     private final ClockSkew skew;
     private final String timeColumn;
     /** The node's wall clock minus the local monotonic clock. */
-    private final long nodeClockOffset;
+    private final LongSupplier nodeClockOffset;
 
     private final @Nullable StateFiles stateFiles;
-    private final Set<String> earlierDigests;
+    private Set<String> earlierDigests = Set.of();
+    private @Nullable ReadPosition position;
 
     /** With null {@code stateFiles}, rejections are neither stored nor repeated. */
-    ClockSkewFilter(TableDefinition table, long nodeClockOffset, @Nullable StateFiles stateFiles) {
+    ClockSkewFilter(TableDefinition table, LongSupplier nodeClockOffset, @Nullable StateFiles stateFiles) {
         skew = ClockSkew.fromTable(table);
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.nodeClockOffset = nodeClockOffset;
         this.stateFiles = stateFiles;
-        earlierDigests = stateFiles == null ? Set.of() : stateFiles.readLines(REJECTION_LIST);
+    }
+
+    /** Call it once the earlier runs of the input have ended. {@code fileId} is that of a file that is followed with {@code --max-lag}. */
+    void loadState(@Nullable String fileId) {
+        if (stateFiles != null) {
+            earlierDigests = stateFiles.readLines(REJECTION_LIST);
+            position = fileId == null ? null : new ReadPosition(stateFiles, fileId, timeColumn);
+        }
+    }
+
+    void storeReadPosition(long boundary) {
+        if (position != null) {
+            position.storePosition(boundary);
+        }
     }
 
     @Override
     public RowChunk filterChunk(RowChunk chunk) {
-        long clockTime = Math.max(Timestamps.fromInstant(Instant.now()), nodeClockOffset + System.nanoTime());
+        long clockTime =
+                Math.max(Timestamps.fromInstant(Instant.now()), nodeClockOffset.getAsLong() + System.nanoTime());
         long limit = skew.computeLimit(clockTime);
         OptionalLong marker = chunk.getMarker();
         List<Rejection> newRejections = new ArrayList<>();
@@ -68,7 +82,11 @@ final class ClockSkewFilter implements ChunkFilter {
                 ? RowChunk.createRejected(chunk.createRejection(0, null, markerCause))
                 : chunk.rejectRows(timeColumn, findCause);
         storeClockRejections(newRejections);
-        return result;
+        if (position == null) {
+            return result;
+        }
+        position.recordChunk(chunk);
+        return position.rejectLateRows(result, this::storeClockRejections);
     }
 
     @Override
@@ -87,6 +105,6 @@ final class ClockSkewFilter implements ChunkFilter {
     private String computeDigest(Rejection rejection) {
         String filename = rejection.file().substring(rejection.file().lastIndexOf('/') + 1);
         String key = skew.maxNanos() + " " + filename + " " + rejection.line() + " " + rejection.text();
-        return UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).toString();
+        return StateFiles.computeDigest(key);
     }
 }

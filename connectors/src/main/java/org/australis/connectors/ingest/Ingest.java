@@ -36,12 +36,15 @@ public final class Ingest {
     private final IngestOptions options;
     private final Consumer<String> messages;
 
-    /** {@code messages} gets progress lines, from any thread. */
-    public Ingest(AustralisClient client, String table, IngestOptions options, Consumer<String> messages)
+    /** {@code token} is that of {@code client}. {@code messages} gets progress lines, from any thread. */
+    public Ingest(AustralisClient client, String token, String table, IngestOptions options, Consumer<String> messages)
             throws InterruptedException {
         this.options = options;
         this.messages = line -> messages.accept(table + ": " + line);
-        target = new IngestTarget(client, table, this.messages);
+        StateFiles descriptionFiles = options.spoolsOnlyCopy()
+                ? new StateFiles(options, table, StateFiles.computeDigest(token), _ -> {})
+                : null;
+        target = new IngestTarget(client, table, options.streams(), descriptionFiles, this.messages);
     }
 
     /** Returns when every row is acknowledged. Repeating a call with the same input changes nothing. */
@@ -97,7 +100,7 @@ public final class Ingest {
         Path root = options.spoolRoot();
         String table = target.getTable().name();
         RunDirectory directory = options.writesSpool() ? RunDirectory.selectNew(root, table) : null;
-        StateFiles stateFiles = new StateFiles(options, table, target.getCreationTime(), messages);
+        StateFiles stateFiles = new StateFiles(options, table, String.valueOf(target.getCreationTime()), messages);
         BoundaryFile boundaryFile = new BoundaryFile(stateFiles);
         AcknowledgedBoundary acknowledged = new AcknowledgedBoundary(boundaryFile);
         try (IngestProgress progress = new IngestProgress(
@@ -105,12 +108,13 @@ public final class Ingest {
                         new AbandonedRowFile(root, target.getTable(), ConvertedRows.ABANDONED_SUFFIX, messages),
                         new AbandonedRowFile(root, target.getTable(), ".rejected.jsonl", messages));
                 SpoolRecovery recovery =
-                        new SpoolRecovery(target, root, directory, stateFiles, boundaryFile, progress, messages);
+                        new SpoolRecovery(target, options, directory, stateFiles, boundaryFile, progress, messages);
                 Source source = target.openSource(createSourceOptions(directory)
                         .withPauseHandler(progress.createPauseHandler(true, directory != null))
                         .withHoleListener(recovery::reportHole))) {
             // Files have no boundary that a row could advance, and a socket does not repeat its lines.
             boolean repeatsRejections = options.isUnbounded() && options.mode() != IngestOptions.Mode.UNREPEATABLE;
+            ClockSkewFilter skewFilter = target.createSkewFilter(repeatsRejections ? stateFiles : null);
             RowIntake intake = new RowIntake(
                     target,
                     options,
@@ -118,12 +122,20 @@ public final class Ingest {
                     progress,
                     recovery,
                     directory,
-                    target.createSkewFilter(repeatsRejections ? stateFiles : null),
+                    skewFilter,
                     new InputOverlaps(stateFiles),
                     rejections.skipsRows());
             StreamPump pump = new StreamPump(target, options, source, progress, recovery, intake, acknowledged);
             try {
+                // Without a stream to lock, it would read and reject rows while another run of the input accepts them.
+                if (streams.isEmpty() && options.inputId() != null) {
+                    recovery.lockInput(options.inputId());
+                }
                 intake.addStreams(streams);
+                // With --resume, a row of a committed span must not be fatal.
+                boolean usesReadPosition =
+                        options.followsFileWithClock() && (rejections.skipsRows() || !options.skipsCommittedSpans());
+                skewFilter.loadState(usesReadPosition ? options.inputId() + " " + options.streams() : null);
                 try (RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, intake)) {
                     if (!pump.sendInput(feed, rejections, needsRepetition)) {
                         source.sync();
@@ -151,7 +163,7 @@ public final class Ingest {
             }
             if (directory != null) {
                 source.sync();
-                directory.deleteFiles();
+                recovery.getRegistry().deleteSpool(directory);
             }
             progress.requireAllCompared();
             return true;

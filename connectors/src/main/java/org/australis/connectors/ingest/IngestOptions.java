@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * How input is sent.
  *
  * @param layoutOptions overrides of the table's options that describe the input
+ * @param inputId identifies a followed file, a pipe or a topic and its group on this machine, or is null
  * @param speed event time per wall-clock time, or infinity to send as fast as the cluster acknowledges
  * @param finalBoundary the boundary that the streams reach at the end at least; {@code Timestamps.END} closes them
  * @param skipsCommittedSpans whether rows of committed spans are counted and skipped, and not compared
@@ -21,6 +22,7 @@ public record IngestOptions(
         Map<String, String> layoutOptions,
         StreamSelection streams,
         Mode mode,
+        @Nullable String inputId,
         BoundaryOptions boundaries,
         double speed,
         long finalBoundary,
@@ -29,6 +31,9 @@ public record IngestOptions(
         boolean usesSpool,
         @Nullable Path spoolBoundaryDirectory,
         List<Path> boundaryDirectories) {
+    /** Begins the {@code inputId} of an anonymous pipe. Runs with the same such id read consecutive parts of one input. */
+    public static final String ANONYMOUS_PIPE_PREFIX = "pipe:";
+
     /** The kind of input. */
     public enum Mode {
         /** It is read whole and sorted. */
@@ -45,6 +50,20 @@ public record IngestOptions(
 
     boolean writesSpool() {
         return usesSpool && isUnbounded();
+    }
+
+    /** Returns whether the spool has the only copy of the rows that were read. */
+    boolean spoolsOnlyCopy() {
+        return usesSpool && (mode == Mode.REPEATABLE || mode == Mode.UNREPEATABLE);
+    }
+
+    @Nullable
+    String findAnonymousPipeId() {
+        return inputId != null && inputId.startsWith(ANONYMOUS_PIPE_PREFIX) ? inputId : null;
+    }
+
+    boolean followsFileWithClock() {
+        return mode == Mode.FOLLOWED_FILE && boundaries.maxLag() != null;
     }
 
     boolean isPipeOrFollowedFile() {

@@ -2,6 +2,7 @@ package org.australis.connectors.ingest;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
@@ -33,12 +35,23 @@ import org.jspecify.annotations.Nullable;
 /** The table and streams that an ingest writes to. Its calls are repeated for as long as the cluster is unavailable. */
 final class IngestTarget {
     static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    /** How long a pipe or socket waits for the cluster at the start, before it is spooled without it. */
+    static final Duration START_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final String DESCRIPTION_SUFFIX = "description.v1.json";
     private static final Duration DESCRIPTION_TIMEOUT = Duration.ofSeconds(3);
 
     private final AustralisClient client;
     private final Consumer<String> messages;
+    private final @Nullable StateFiles descriptionFiles;
+
+    /** The description with which the run has started. An earlier run has stored it, if {@link #hasStartedOffline}. */
     private final TableDescription description;
-    private final long nodeClockOffset;
+
+    private final FutureTask<TableDescription> firstRequest;
+    private final boolean hasStartedOffline;
+    private volatile long nodeClockOffset = Timestamps.fromInstant(Instant.now()) - System.nanoTime();
     private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
     private final Map<String, StreamStatus> statuses = new ConcurrentHashMap<>();
     /** Each stream that was created before this time is known once {@link #descriptionRequest} is done. */
@@ -46,12 +59,41 @@ final class IngestTarget {
 
     private Future<Boolean> descriptionRequest = CompletableFuture.completedFuture(true);
 
-    IngestTarget(AustralisClient client, String table, Consumer<String> messages) throws InterruptedException {
+    /** With {@code descriptionFiles}, it stores the table's description, and starts with a stored one if no node answers. */
+    IngestTarget(
+            AustralisClient client,
+            String table,
+            StreamSelection selection,
+            @Nullable StateFiles descriptionFiles,
+            Consumer<String> messages)
+            throws InterruptedException {
         this.client = client;
         this.messages = messages;
-        description = retryCall(() -> client.describeTable(table));
-        nodeClockOffset = description.clockTime() - System.nanoTime();
+        this.descriptionFiles = descriptionFiles;
+        firstRequest = new FutureTask<>(() -> fetchDescription(table));
+        Thread.ofVirtual().name("ingest-table").start(firstRequest);
+        TableDescription stored =
+                descriptionFiles == null || waitForResult(firstRequest, START_TIMEOUT.toNanos()) != null
+                        ? null
+                        : descriptionFiles.readObjects(DESCRIPTION_SUFFIX, TableDescription.class).stream()
+                                .filter(candidate -> selection.isCoveredBy(candidate.streams()))
+                                .findFirst()
+                                .orElse(null);
+        hasStartedOffline = stored != null;
+        description = stored != null ? stored : waitForFirstDescription();
         addStreams(description);
+        if (hasStartedOffline) {
+            messages.accept("no node answers; spooling the input with the table's stored definition");
+        }
+    }
+
+    boolean hasStartedOffline() {
+        return hasStartedOffline;
+    }
+
+    /** Returns whether a node has described the table. */
+    boolean isConfirmed() {
+        return firstRequest.state() == Future.State.SUCCESS;
     }
 
     TableDefinition getTable() {
@@ -63,7 +105,7 @@ final class IngestTarget {
     }
 
     ClockSkewFilter createSkewFilter(@Nullable StateFiles stateFiles) {
-        return new ClockSkewFilter(getTable(), nodeClockOffset, stateFiles);
+        return new ClockSkewFilter(getTable(), () -> nodeClockOffset, stateFiles);
     }
 
     int getStreamCount() {
@@ -102,7 +144,7 @@ final class IngestTarget {
     }
 
     List<StreamDescription> selectStreams(StreamSelection selection) {
-        return selectStreams(selection.listNames(description.streams()));
+        return selectStreams(selection.listNames((isConfirmed() ? confirmDescription() : description).streams()));
     }
 
     /** Returns the named streams. Without names, it returns the table's only stream, or none if the rows must tell. */
@@ -168,6 +210,7 @@ final class IngestTarget {
 
     /** Waits until each of {@code streams} has a status. An earlier one serves if the cluster gives no current one. */
     void refreshStatuses(List<StreamDescription> streams) throws InterruptedException {
+        confirmDescription();
         try {
             fetchStatuses();
         } catch (AustralisException exception) {
@@ -197,12 +240,13 @@ final class IngestTarget {
         });
     }
 
-    Source openSource(SourceOptions options) throws InterruptedException {
-        return retryCall(() -> client.openSource(getTable().name(), options));
+    Source openSource(SourceOptions options) {
+        return client.openSource(getTable(), options);
     }
 
     private @Nullable StreamDescription findStream(Object value, long readNanos, long timeoutNanos) {
         if (!streamsByValue.containsKey(value)) {
+            confirmDescription();
             refreshStreams(readNanos, timeoutNanos);
         }
         return streamsByValue.get(value);
@@ -212,7 +256,7 @@ final class IngestTarget {
         if (waitForDescription(timeoutNanos) && descriptionNanos - readNanos < 0) {
             descriptionNanos = System.nanoTime();
             FutureTask<Boolean> request = new FutureTask<>(() -> {
-                addStreams(retryCall(() -> client.describeTable(getTable().name())));
+                addStreams(fetchDescription(getTable().name()));
                 return true;
             });
             descriptionRequest = request;
@@ -223,10 +267,44 @@ final class IngestTarget {
 
     /** Returns false once the pending request is older than {@code timeoutNanos}, so an outage delays the input only once. */
     private boolean waitForDescription(long timeoutNanos) {
+        return waitForResult(descriptionRequest, timeoutNanos - (System.nanoTime() - descriptionNanos)) != null;
+    }
+
+    private TableDescription fetchDescription(String table) throws InterruptedException {
+        TableDescription current = retryCall(() -> client.describeTable(table));
+        nodeClockOffset = current.clockTime() - System.nanoTime();
+        if (descriptionFiles != null) {
+            descriptionFiles.writeObject(DESCRIPTION_SUFFIX, current);
+        }
+        return current;
+    }
+
+    private TableDescription waitForFirstDescription() {
+        return Objects.requireNonNull(waitForResult(firstRequest, Long.MAX_VALUE));
+    }
+
+    /** Waits for a node's description, and throws if the run has started with that of another table or definition. */
+    private TableDescription confirmDescription() {
+        TableDescription current = waitForFirstDescription();
+        if (hasStartedOffline) {
+            if (current.creationTime() != getCreationTime()
+                    || !current.definition().equals(getTable())) {
+                throw new AustralisException(
+                        AustralisException.Code.NOT_FOUND,
+                        "table '" + getTable().name() + "' no longer has the stored definition with which this run has"
+                                + " started. The rows that it has read are in the spool; run the command again");
+            }
+            addStreams(current);
+        }
+        return current;
+    }
+
+    /** Returns null after the timeout. */
+    private static <T> @Nullable T waitForResult(Future<T> request, long timeoutNanos) {
         try {
-            return descriptionRequest.get(timeoutNanos - (System.nanoTime() - descriptionNanos), TimeUnit.NANOSECONDS);
+            return request.get(timeoutNanos, TimeUnit.NANOSECONDS);
         } catch (TimeoutException _) {
-            return false;
+            return null;
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new AustralisException(

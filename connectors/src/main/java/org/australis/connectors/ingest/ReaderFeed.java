@@ -1,6 +1,7 @@
 package org.australis.connectors.ingest;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.connectors.input.InputReader;
@@ -52,6 +53,13 @@ final class ReaderFeed implements RowFeed {
         Batch rows = filter.filterRows(chunk, rejections);
         followClock(filter);
         return rows;
+    }
+
+    @Override
+    public List<Batch> drainRows(Consumer<Rejection> rejections) throws InterruptedException {
+        return reader.drainChunks().stream()
+                .map(chunk -> Objects.requireNonNull(filter).filterRows(chunk, rejections))
+                .toList();
     }
 
     @Override

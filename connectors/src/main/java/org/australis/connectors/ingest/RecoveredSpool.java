@@ -3,6 +3,7 @@ package org.australis.connectors.ingest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
@@ -16,7 +17,7 @@ final class RecoveredSpool {
     final RunDirectory directory;
     final Source source;
     final CompletableFuture<Void> completion;
-    final RunDirectory.@Nullable InputState inputState;
+    RunDirectory.@Nullable InputState inputState;
     /** The rows that no segment has and that this run has not taken, by stream. */
     final Map<String, Batch> heldRows;
     /** The end of all held rows, including the taken ones. */
@@ -38,6 +39,14 @@ final class RecoveredSpool {
 
     boolean hasFailure(RunDirectory.Failure failure) {
         return inputState != null && inputState.failure() == failure;
+    }
+
+    /** Stores that no run may send the held rows. */
+    void markCorrected() {
+        RunDirectory.InputState state = Objects.requireNonNull(inputState);
+        inputState = new RunDirectory.InputState(
+                state.firstRowTime(), state.hasMarkers(), RunDirectory.Failure.CORRECTED, state.pipeId());
+        directory.storeInputState(inputState);
     }
 
     /** Moves the held rows to the file of rejected rows. */

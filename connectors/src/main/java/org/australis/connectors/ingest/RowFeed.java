@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
@@ -19,6 +20,11 @@ public interface RowFeed extends AutoCloseable {
 
     /** Returns the next rows, which may be none, and passes on the bad and late ones. */
     Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException;
+
+    /** Stops reading, and returns the rows that were read ahead of {@link #pollRows}. */
+    default List<Batch> drainRows(Consumer<Rejection> rejections) throws InterruptedException {
+        return List.of();
+    }
 
     /** Returns the time before which all rows have been returned. */
     long getBoundary();

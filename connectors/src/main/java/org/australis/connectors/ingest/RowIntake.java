@@ -29,6 +29,7 @@ final class RowIntake implements ChunkFilter {
     private static final long MAX_UNRESOLVED_BYTES = RowSorter.MAX_BYTES / 4;
 
     final SegmentCutter cutter;
+    final SupersededRows supersededRows;
     final RowSorter sorter = new RowSorter(RowSorter.MAX_BYTES);
     private final IngestTarget target;
     private final IngestOptions options;
@@ -44,7 +45,7 @@ final class RowIntake implements ChunkFilter {
 
     private final StreamResolver resolver;
     /** The recovered rows, by stream, and the read rows that are spooled but wait for the status of a stream. */
-    private final Map<String, Batch> unresolvedHeldRows = new HashMap<>();
+    private final Map<String, SpoolRecovery.HeldRows> unresolvedHeldRows = new HashMap<>();
 
     private final Deque<Batch> unresolvedRows = new ArrayDeque<>();
     /** Removes the rows that a recovered spool has from those that are spooled. */
@@ -64,6 +65,9 @@ final class RowIntake implements ChunkFilter {
     private long storedOverlapEnd = Timestamps.BEGINNING;
     /** Whether the input has a row at or after its stream's resume boundary. A backfill has none. */
     private boolean hasNewRows;
+
+    /** Whether the streams were selected from a stored description of the table. */
+    private boolean mayLackSelectedStreams;
 
     private long unresolvedBytes;
     private long recoveredRowsEnd = Timestamps.BEGINNING;
@@ -87,12 +91,16 @@ final class RowIntake implements ChunkFilter {
         this.skewFilter = skewFilter;
         this.overlaps = overlaps;
         this.skipsBadRows = skipsBadRows;
+        mayLackSelectedStreams =
+                target.hasStartedOffline() && !options.streams().isEmpty();
+        supersededRows = new SupersededRows(progress);
         cutter = new SegmentCutter(target.getTable(), options.skipsCommittedSpans());
         resolver = new StreamResolver(target, recovery, cutter);
     }
 
     void addStreams(List<StreamDescription> streams) throws InterruptedException {
-        acquireStreams(streams, Long.MAX_VALUE);
+        long timeoutNanos = target.isConfirmed() ? IngestTarget.START_TIMEOUT.toNanos() : 0;
+        acquireStreams(streams, options.spoolsOnlyCopy() ? timeoutNanos : Long.MAX_VALUE);
     }
 
     /** Returns whether every stream has its status, without which no segment can be cut. */
@@ -100,6 +108,11 @@ final class RowIntake implements ChunkFilter {
         resolver.resolveStreams(timeoutNanos);
         if (resolver.hasUnresolvedStreams()) {
             return false;
+        }
+        if (mayLackSelectedStreams) {
+            mayLackSelectedStreams = false;
+            acquireStreams(resolver.filterNewStreams(target.selectStreams(options.streams())), 0);
+            return tryResolveStreams(timeoutNanos);
         }
         sortHeldRows();
         while (!unresolvedRows.isEmpty()) {
@@ -143,6 +156,10 @@ final class RowIntake implements ChunkFilter {
         skewFilter.storeClockRejections(rejections);
     }
 
+    void storeReadPosition(long boundary) {
+        skewFilter.storeReadPosition(boundary);
+    }
+
     void addRows(Batch readRows) throws InterruptedException {
         if (readRows.isEmpty()) {
             return;
@@ -153,6 +170,7 @@ final class RowIntake implements ChunkFilter {
         acquireStreams(resolver.listNewStreams(readRows), getStatusTimeoutNanos());
         recoverHeldRows(
                 Arrays.stream(readRows.times(), 0, readRows.rowCount()).max().orElseThrow());
+        supersededRows.addSuppliedRows(readRows);
         if (tryResolveStreams(unresolvedBytes < MAX_UNRESOLVED_BYTES ? 0 : Long.MAX_VALUE)) {
             Batch rows = announceRows(removeLateRows(readRows));
             spoolRows(rows);
@@ -166,18 +184,18 @@ final class RowIntake implements ChunkFilter {
     }
 
     /** Takes the held rows of the recovered spools, if the input has new rows or {@code boundary} passes a held one. */
-    void recoverHeldRows(long boundary) throws InterruptedException {
+    void recoverHeldRows(long boundary) {
         if (unrecoveredStreams.isEmpty() || (!hasNewRows && boundary < recovery.findHeldStart())) {
             return;
         }
         if (options.mode() == IngestOptions.Mode.FILES || options.isPipeOrFollowedFile()) {
-            recovery.rejectCorrectedRows(firstRowTime);
+            recovery.markCorrectedSpools(firstRowTime);
         }
         takeHeldRows();
     }
 
     /** Input that has ended at {@code boundary} without new rows neither corrects held rows nor ends their block. */
-    void recoverRemainingRows(long boundary) throws InterruptedException {
+    void recoverRemainingRows(long boundary) {
         recoverHeldRows(boundary);
         if (options.finalBoundary() > recovery.findHeldStart() || !recovery.hasIncompleteBlock()) {
             takeHeldRows();
@@ -186,10 +204,12 @@ final class RowIntake implements ChunkFilter {
 
     private void takeHeldRows() {
         for (String stream : unrecoveredStreams) {
-            Batch rows = recovery.takeHeldRows(stream);
-            if (!rows.isEmpty()) {
-                spooledRowFilter.addRecoveredRows(rows);
-                unresolvedHeldRows.put(stream, rows);
+            SpoolRecovery.HeldRows held = recovery.takeHeldRows(stream);
+            supersededRows.addRows(held.supersededRows());
+            supersededRows.addSuppliedRows(held.rows());
+            if (!held.rows().isEmpty()) {
+                spooledRowFilter.addRecoveredRows(held.repeatableRows());
+                unresolvedHeldRows.put(stream, held);
             }
         }
         unrecoveredStreams.clear();
@@ -204,7 +224,7 @@ final class RowIntake implements ChunkFilter {
     /** Call it before anything of an added stream is spooled. */
     void listNewStreams() {
         if (directory != null) {
-            directory.addStreams(unlistedStreams);
+            recovery.getRegistry().registerStreams(directory, unlistedStreams);
         }
         unlistedStreams.clear();
     }
@@ -348,9 +368,7 @@ final class RowIntake implements ChunkFilter {
 
     /** A file that is read again may have grown behind the boundary that the clock has set in an earlier run. */
     private boolean mayHaveUnreadLateRows() {
-        return continuesInput()
-                || (options.mode() == IngestOptions.Mode.FOLLOWED_FILE
-                        && options.boundaries().maxLag() != null);
+        return continuesInput() || options.followsFileWithClock();
     }
 
     private boolean mayRejectLateRows() {
@@ -372,7 +390,8 @@ final class RowIntake implements ChunkFilter {
                     InputLayout.fromOptions(target.getTable(), options.layoutOptions())
                                     .marker()
                             != null,
-                    failure));
+                    failure,
+                    options.findAnonymousPipeId()));
         }
     }
 
@@ -423,7 +442,7 @@ final class RowIntake implements ChunkFilter {
             return;
         }
         for (StreamCursor cursor : cutter.listCursors()) {
-            Batch rows = unresolvedHeldRows.remove(cursor.stream.name());
+            SpoolRecovery.HeldRows rows = unresolvedHeldRows.remove(cursor.stream.name());
             if (rows != null) {
                 sortHeldRows(cursor.resumePoint, rows);
             }
@@ -431,17 +450,17 @@ final class RowIntake implements ChunkFilter {
         storeOverlap();
     }
 
-    private void sortHeldRows(ResumePoint point, Batch heldRows) {
+    private void sortHeldRows(ResumePoint point, SpoolRecovery.HeldRows held) {
+        Batch heldRows = held.rows();
         Batch newRows = heldRows.slice(point.boundary(), Timestamps.END);
         sorter.addRows(newRows);
-        repeatedRowFilter.addRecoveredRows(newRows);
+        repeatedRowFilter.addRecoveredRows(held.repeatableRows().slice(point.boundary(), Timestamps.END));
         recoveredRowsEnd = Arrays.stream(newRows.times(), 0, newRows.rowCount())
                 .map(time -> time + 1)
                 .reduce(recoveredRowsEnd, Math::max);
         for (Span span : point.abandonedSpans().toList()) {
-            Batch rows = heldRows.slice(span.from(), span.to());
-            progress.storeAbandonedRows(rows);
-            repeatedRowFilter.addRecoveredRows(rows);
+            progress.storeAbandonedRows(heldRows.slice(span.from(), span.to()));
+            repeatedRowFilter.addRecoveredRows(held.repeatableRows().slice(span.from(), span.to()));
         }
         for (Span span : point.abandonedSpans().findGaps(Timestamps.BEGINNING, point.boundary())) {
             progress.storeRejectedRows(

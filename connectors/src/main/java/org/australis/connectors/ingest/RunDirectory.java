@@ -3,7 +3,6 @@ package org.australis.connectors.ingest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,7 +16,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.australis.core.wire.Json;
 import org.australis.runtime.Directories;
-import org.australis.runtime.security.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +33,18 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
         NONE,
         /** The input had an error, whose correction may change the rows before it. */
         BAD_INPUT,
+        /** Was BAD_INPUT, until a later run began to repeat the input. */
+        CORRECTED,
         /** The input contradicted a committed span, so it must add nothing. */
         CONFLICT
     }
 
-    /** {@code firstRowTime}, in input order, tells a later run whether its own input repeats or continues this one. */
-    record InputState(long firstRowTime, boolean hasMarkers, Failure failure) {}
+    /** {@code firstRowTime}, in input order, tells a later run whether its own input repeats or continues this one. {@code pipeId} is that of an anonymous pipe. */
+    record InputState(
+            long firstRowTime,
+            boolean hasMarkers,
+            Failure failure,
+            @Nullable String pipeId) {}
 
     static RunDirectory selectNew(Path root, String table) {
         String name = String.format(
@@ -98,9 +102,8 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     }
 
     void storeInputState(InputState state) {
-        try (FileChannel directoryChannel = FileChannel.open(path)) {
-            SecretFiles.writeSecret(path.resolve(INPUT_STATE), Json.MAPPER.writeValueAsString(state));
-            directoryChannel.force(true);
+        try {
+            StateFiles.replaceFile(path.resolve(INPUT_STATE), state);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write to the spool directory " + path, exception);
         }
@@ -134,7 +137,7 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
         }
     }
 
-    private static String encodeName(String name) {
+    static String encodeName(String name) {
         return URLEncoder.encode(name, StandardCharsets.UTF_8).replace(".", "%2E");
     }
 }

@@ -26,6 +26,7 @@ final class SegmentCutter {
     private final TableDefinition table;
     private final boolean skipsPresentSpans;
     private final Map<Object, StreamCursor> cursorsByValue = new LinkedHashMap<>();
+    private @Nullable Object defaultStreamValue;
     private long inputStart = Timestamps.END;
     private long minInputStart = Timestamps.BEGINNING;
     private long inputRowsEnd = Timestamps.BEGINNING;
@@ -46,6 +47,11 @@ final class SegmentCutter {
     SegmentCutter(TableDefinition table, boolean skipsPresentSpans) {
         this.table = table;
         this.skipsPresentSpans = skipsPresentSpans;
+    }
+
+    /** Sets the stream of all rows, if the table has no stream column. */
+    void setDefaultStream(StreamDescription stream) {
+        defaultStreamValue = StreamAssigner.convertStreamName(table, stream.name());
     }
 
     /** Makes a stream take part in all later segments. */
@@ -72,7 +78,7 @@ final class SegmentCutter {
     Object readStreamValue(Batch rows, int row) {
         int column = table.streamColumn();
         return column < 0
-                ? cursorsByValue.keySet().iterator().next()
+                ? defaultStreamValue
                 : Values.readObject(rows.getColumn(column), row, table.schema().getType(column));
     }
 

@@ -36,13 +36,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpoolRecovery implements AutoCloseable {
     private static final int MAX_REFRESH_COUNT = 10;
-    /** The state file that lists the spool directories of all runs, which may differ in {@code --spool}. */
-    private static final String ROOT_LIST = "spools.v1";
+    /** {@code repeatableRows} are those of {@code rows} that this run's input may have again. {@code supersededRows} are for {@link SupersededRows}. */
+    record HeldRows(Batch rows, Batch repeatableRows, Batch supersededRows) {}
 
     private final IngestTarget target;
-    private final Path spoolRoot;
+    private final @Nullable String pipeId;
     private final @Nullable RunDirectory ownDirectory;
-    private final StateFiles stateFiles;
+    private final SpoolRegistry registry;
     private final BoundaryFile boundaryFile;
     private final IngestProgress progress;
     private final Consumer<String> messages;
@@ -51,7 +51,7 @@ final class SpoolRecovery implements AutoCloseable {
     private final Map<String, RecoveredSpool> openSpools = new TreeMap<>();
     /** The spools that are closed for the runs of other streams, while this run has yet to take held rows from them. */
     private final Map<String, RecoveredSpool> releasedSpools = new TreeMap<>();
-    /** The time of the first row of each run whose spool was opened, by directory name. */
+    /** The time of the first row of each run whose spool was opened, by directory name. Any input continues BEGINNING. */
     private final NavigableMap<String, Long> firstRowTimes = new TreeMap<>();
     /** The streams whose held rows were left in each closed spool. */
     private final Map<Path, List<String>> remainingStreams = new TreeMap<>();
@@ -70,24 +70,32 @@ final class SpoolRecovery implements AutoCloseable {
 
     SpoolRecovery(
             IngestTarget target,
-            Path spoolRoot,
+            IngestOptions options,
             @Nullable RunDirectory ownDirectory,
             StateFiles stateFiles,
             BoundaryFile boundaryFile,
             IngestProgress progress,
             Consumer<String> messages) {
         this.target = target;
-        this.spoolRoot = spoolRoot;
+        pipeId = options.findAnonymousPipeId();
         this.ownDirectory = ownDirectory;
-        this.stateFiles = stateFiles;
+        registry = new SpoolRegistry(
+                stateFiles, options.spoolRoot(), target.getTable().name());
         this.boundaryFile = boundaryFile;
         this.progress = progress;
         this.messages = messages;
-        String rootLine = spoolRoot.toAbsolutePath().toString();
-        if (ownDirectory != null && !stateFiles.readLines(ROOT_LIST).contains(rootLine)) {
-            stateFiles.appendLines(ROOT_LIST, List.of(rootLine));
+        if (ownDirectory != null) {
+            registry.registerRoot();
         }
         locks = new StreamLocks(stateFiles, messages);
+    }
+
+    void lockInput(String inputId) throws InterruptedException {
+        locks.lockInput(inputId);
+    }
+
+    SpoolRegistry getRegistry() {
+        return registry;
     }
 
     /** Returns false if another run has {@code stream}. */
@@ -104,6 +112,7 @@ final class SpoolRecovery implements AutoCloseable {
                 hasWaited = true;
             }
         }
+        registry.requireSpools(streams);
         resumedStreams.addAll(streams);
         for (RunDirectory directory : listUnopenedDirectories()) {
             if (streams.stream().anyMatch(directory::hasStream)) {
@@ -152,21 +161,9 @@ final class SpoolRecovery implements AutoCloseable {
                 && firstRowTime > firstRowTimes.lastEntry().getValue();
     }
 
-    /** Rejects the held rows of the failed runs whose input this run repeats, since its correction may change them. */
-    void rejectCorrectedRows(long firstRowTime) throws InterruptedException {
-        for (RecoveredSpool spool : List.copyOf(releasedSpools.values())) {
-            if (isCorrected(spool, firstRowTime)) {
-                releasedSpools.remove(spool.directory.getName());
-                openSpool(spool.directory);
-            }
-        }
-        openSpools.values().forEach(spool -> {
-            if (isCorrected(spool, firstRowTime)) {
-                spool.rejectHeldRows(
-                        progress,
-                        "the input repeats that of a failed run, and replaces the rows that were not sent then");
-            }
-        });
+    /** Supersedes the held rows of the failed runs whose input this run repeats, since its correction may change them. */
+    void markCorrectedSpools(long firstRowTime) {
+        streamSpools().filter(spool -> isCorrected(spool, firstRowTime)).forEach(RecoveredSpool::markCorrected);
     }
 
     /** Returns whether held rows wait for the marker of their block. */
@@ -182,19 +179,33 @@ final class SpoolRecovery implements AutoCloseable {
     }
 
     /** Returns the held rows of a resumed stream that no spooled segment has. */
-    Batch takeHeldRows(String stream) {
+    HeldRows takeHeldRows(String stream) {
         takenStreams.add(stream);
         List<Batch> batches = new ArrayList<>();
-        streamSpools().forEach(spool -> {
-            Batch rows = spool.heldRows.remove(stream);
-            if (rows != null) {
-                continuedSpools.add(spool.directory.getName());
-                remainingStreams.replace(spool.directory.path(), List.copyOf(spool.heldRows.keySet()));
-                batches.add(rows.slice(boundaries.getOrDefault(stream, Timestamps.BEGINNING), Timestamps.END));
+        List<Batch> repeatableBatches = new ArrayList<>();
+        Batch supersededRows = Batch.EMPTY;
+        for (RecoveredSpool spool : streamSpools().toList()) {
+            Batch heldRows = spool.heldRows.remove(stream);
+            if (heldRows == null) {
+                continue;
             }
-        });
+            continuedSpools.add(spool.directory.getName());
+            remainingStreams.replace(spool.directory.path(), List.copyOf(spool.heldRows.keySet()));
+            Batch rows = heldRows.slice(boundaries.getOrDefault(stream, Timestamps.BEGINNING), Timestamps.END);
+            if (spool.hasFailure(RunDirectory.Failure.CORRECTED)) {
+                // Input that has failed repeatedly has left the same rows in each spool.
+                RepeatedRowFilter filter = new RepeatedRowFilter();
+                filter.addRecoveredRows(supersededRows);
+                supersededRows = Batch.concatenate(List.of(supersededRows, filter.removeRepeatedRows(rows)));
+            } else {
+                batches.add(rows);
+                if (!hasSamePipe(spool)) {
+                    repeatableBatches.add(rows);
+                }
+            }
+        }
         releasedSpools.values().removeIf(spool -> !hasRowsToTake(spool));
-        return Batch.concatenate(batches);
+        return new HeldRows(Batch.concatenate(batches), Batch.concatenate(repeatableBatches), supersededRows);
     }
 
     /** Reports the parts of {@code hole} that no recovered segment fills. Any thread may call it. */
@@ -255,7 +266,7 @@ final class SpoolRecovery implements AutoCloseable {
                         .forEach((stream, boundary) ->
                                 boundaryFile.addUpdate(List.of(stream), new StreamHistory(boundary, List.of())));
                 if (boundaryFile.syncUpdates()) {
-                    spool.directory.deleteFiles();
+                    registry.deleteSpool(spool.directory);
                 }
                 closeSpool(spool);
             } else if (spool.isAcknowledged() && !resumedStreams.containsAll(listStreams(spool.directory))) {
@@ -287,8 +298,14 @@ final class SpoolRecovery implements AutoCloseable {
         return !Collections.disjoint(resumedStreams, spool.heldRows.keySet());
     }
 
+    /** A pipe delivers each byte once, so its next reader neither repeats nor corrects a row. */
+    private boolean hasSamePipe(RecoveredSpool spool) {
+        return pipeId != null && spool.inputState != null && pipeId.equals(spool.inputState.pipeId());
+    }
+
     private boolean isCorrected(RecoveredSpool spool, long firstRowTime) {
         return spool.hasFailure(RunDirectory.Failure.BAD_INPUT)
+                && !hasSamePipe(spool)
                 && firstRowTime <= Objects.requireNonNull(spool.inputState).firstRowTime()
                 && !continuedSpools.contains(spool.directory.getName());
     }
@@ -323,11 +340,7 @@ final class SpoolRecovery implements AutoCloseable {
     }
 
     private List<RunDirectory> listUnopenedDirectories() {
-        List<Path> roots = Stream.concat(
-                        Stream.of(spoolRoot),
-                        stateFiles.readLines(ROOT_LIST).stream().map(Path::of))
-                .toList();
-        return RunDirectory.listExisting(roots, target.getTable().name()).stream()
+        return registry.listDirectories().stream()
                 .filter(directory -> !openSpools.containsKey(directory.getName()))
                 .filter(directory ->
                         ownDirectory == null || !ownDirectory.getName().equals(directory.getName()))
@@ -379,7 +392,8 @@ final class SpoolRecovery implements AutoCloseable {
         openSpools.put(directory.getName(), spool);
         releasedSpools.remove(directory.getName());
         if (spool.inputState != null) {
-            firstRowTimes.put(directory.getName(), spool.inputState.firstRowTime());
+            firstRowTimes.put(
+                    directory.getName(), hasSamePipe(spool) ? Timestamps.BEGINNING : spool.inputState.firstRowTime());
         }
         if (spool.hasFailure(RunDirectory.Failure.CONFLICT)) {
             spool.rejectHeldRows(

@@ -43,8 +43,20 @@ final class StreamLocks implements AutoCloseable {
 
     /** Waits until no other run has {@code stream}. The kernel fails one of two runs that wait for each other. */
     void waitForLock(String stream) throws InterruptedException {
-        messages.accept("another ingest on this machine is sending to stream '" + stream + "'; waiting until it ends");
-        while (!acquireLock(stream, true)) {
+        waitForKey(stream, "sending to stream '" + stream + "'");
+    }
+
+    /** Waits until no other run has locked the input {@code inputId}. */
+    void lockInput(String inputId) throws InterruptedException {
+        String key = "\0" + inputId;
+        if (!acquireLock(key, false)) {
+            waitForKey(key, "reading " + inputId);
+        }
+    }
+
+    private void waitForKey(String key, String activity) throws InterruptedException {
+        messages.accept("another ingest on this machine is " + activity + "; waiting until it ends");
+        while (!acquireLock(key, true)) {
             Thread.sleep(POLL_INTERVAL);
         }
     }

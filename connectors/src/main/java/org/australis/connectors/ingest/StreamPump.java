@@ -105,6 +105,7 @@ final class StreamPump {
         if (options.finalBoundary() > sentBoundary) {
             sendSegments(Batch.EMPTY, options.finalBoundary(), options.finalBoundary());
         }
+        intake.supersededRows.rejectRowsBefore(Timestamps.END);
         progress.waitForAcknowledgements();
         acknowledged.storeBoundary();
         if (mayStorePosition(feed)) {
@@ -116,14 +117,21 @@ final class StreamPump {
         return true;
     }
 
-    /** The valid rows that were read together with a fatal one are spooled too, since the producer may not repeat them. */
+    /** The valid rows that were read together with a fatal one, or after it, are spooled too, since the producer may not repeat them. */
     private void readRows(RowFeed feed, long timeoutNanos, RejectionLog log) throws InterruptedException {
         List<Rejection> rejections = new ArrayList<>();
         Batch rows = feed.pollRows(timeoutNanos, rejections::add);
         if (rejections.isEmpty() || log.skipsRows() || hasSpool) {
             intake.addRows(rows);
         }
-        rejections.forEach(log::addRejection);
+        if (!rejections.isEmpty() && !log.skipsRows() && options.spoolsOnlyCopy()) {
+            for (Batch laterRows : feed.drainRows(rejections::add)) {
+                intake.addRows(laterRows);
+            }
+            log.addRejections(rejections);
+        } else {
+            rejections.forEach(log::addRejection);
+        }
         cutter.recordInputStart(feed.getInputStart());
         requireContiguousInput(feed);
     }
@@ -202,7 +210,7 @@ final class StreamPump {
             sendSegments(release.rows(), release.to(), boundary);
         }
         source.releaseHeldRows(sorter.getNextTime());
-        recovery.deleteFinishedSpools(source, sorter.getNextTime());
+        recovery.deleteFinishedSpools(source, Math.min(sorter.getNextTime(), intake.supersededRows.getNextTime()));
     }
 
     /**
@@ -211,6 +219,10 @@ final class StreamPump {
      */
     private void sendSegments(Batch rows, long to, long boundary) {
         intake.listNewStreams();
+        intake.supersededRows.rejectRowsBefore(to);
+        if (!rows.isEmpty()) {
+            intake.storeReadPosition(boundary);
+        }
         List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
         List<SegmentCutter.Segment> segments = cutter.cutSegments(rows, to);
         storeIntents(segments, rows, boundary);

@@ -26,7 +26,7 @@ final class StreamResolver {
     private final IngestTarget target;
     private final SpoolRecovery recovery;
     private final SegmentCutter cutter;
-    private final Set<StreamDescription> acquiredStreams = new HashSet<>();
+    private final Set<String> acquiredStreams = new HashSet<>();
     private final Deque<Request> requests = new ArrayDeque<>();
 
     StreamResolver(IngestTarget target, SpoolRecovery recovery, SegmentCutter cutter) {
@@ -37,18 +37,25 @@ final class StreamResolver {
 
     /** Returns the streams of {@code rows} that are not acquired. */
     List<StreamDescription> listNewStreams(Batch rows) {
-        return IntStream.range(0, rows.rowCount())
+        return filterNewStreams(IntStream.range(0, rows.rowCount())
                 .filter(row -> cutter.findCursor(rows, row) == null)
                 .mapToObj(row -> target.getStream(cutter.readStreamValue(rows, row)))
                 .distinct()
-                .filter(stream -> !acquiredStreams.contains(stream))
+                .toList());
+    }
+
+    List<StreamDescription> filterNewStreams(List<StreamDescription> streams) {
+        return streams.stream()
+                .filter(stream -> !acquiredStreams.contains(stream.name()))
                 .toList();
     }
 
     /** Takes over {@code streams} from other runs, and requests their statuses. */
     void acquireStreams(List<StreamDescription> streams) throws InterruptedException {
-        recovery.acquireStreams(streams.stream().map(StreamDescription::name).toList());
-        acquiredStreams.addAll(streams);
+        List<String> names = streams.stream().map(StreamDescription::name).toList();
+        recovery.acquireStreams(names);
+        acquiredStreams.addAll(names);
+        cutter.setDefaultStream(streams.getFirst());
         CompletableFuture<Void> predecessor = requests.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : requests.getLast().completion();

@@ -1,6 +1,7 @@
 package org.australis.connectors.ingest;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
@@ -15,6 +16,19 @@ public record StreamSelection(List<String> names, List<String> sites, boolean in
     /** Returns whether the input may have rows of {@code stream}, apart from the streams that are listed by name. */
     boolean matchesStream(StreamDescription stream) {
         return isEmpty() || includesAll || sites.contains(stream.site());
+    }
+
+    /** Returns whether {@code tableStreams} is not empty, and has each of the names and sites. */
+    boolean isCoveredBy(List<StreamDescription> tableStreams) {
+        return !tableStreams.isEmpty()
+                && tableStreams.stream()
+                        .map(StreamDescription::name)
+                        .collect(Collectors.toSet())
+                        .containsAll(names)
+                && tableStreams.stream()
+                        .map(StreamDescription::site)
+                        .collect(Collectors.toSet())
+                        .containsAll(sites);
     }
 
     List<String> listNames(List<StreamDescription> tableStreams) {

@@ -3,9 +3,9 @@ package org.australis.connectors.input;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -22,15 +22,14 @@ final class GrowingFileStream extends FilterInputStream {
 
     private final Path path;
     private final BasicFileAttributes initialAttributes;
-    private final FileChannel channel;
     private long position;
     /** The last bytes that were read. A file that is rewritten to at least its former size differs only in content. */
     private byte[] tail = {};
 
-    GrowingFileStream(Path path) throws IOException {
-        super(new FileInputStream(path.toFile()));
+    /** {@code stream} reads {@code path}. */
+    GrowingFileStream(Path path, InputStream stream) throws IOException {
+        super(stream);
         this.path = path;
-        channel = ((FileInputStream) in).getChannel();
         initialAttributes = Files.readAttributes(path, BasicFileAttributes.class);
     }
 
@@ -69,12 +68,12 @@ final class GrowingFileStream extends FilterInputStream {
     }
 
     private boolean isTruncated() throws IOException {
-        if (!initialAttributes.isRegularFile()) {
+        if (!initialAttributes.isRegularFile() || !(in instanceof FileInputStream file)) {
             return false;
         }
         ByteBuffer currentTail = ByteBuffer.allocate(tail.length);
         while (currentTail.hasRemaining()) {
-            if (channel.read(currentTail, position - currentTail.remaining()) < 0) {
+            if (file.getChannel().read(currentTail, position - currentTail.remaining()) < 0) {
                 return true;
             }
         }

@@ -42,14 +42,17 @@ public record Input(String name, String filename, Content content, Framing frami
             if (ParquetInput.isParquetFile(path)) {
                 ParquetInput.readFile(path, input, context);
             } else {
-                context.readText(input, new FileInputStream(path.toFile()));
+                context.readText(input, openStream(path, context.activity()));
             }
         });
     }
 
     /** Returns an input that waits for more bytes at the end of the file, and so never ends. */
     public static Input fromGrowingFile(Path path) {
-        return fromPath(path, (input, context) -> context.readText(input, new GrowingFileStream(path)));
+        return fromPath(
+                path,
+                (input, context) ->
+                        context.readText(input, new GrowingFileStream(path, openStream(path, context.activity()))));
     }
 
     public static Input fromStandardInput(InputStream stream) {
@@ -63,6 +66,12 @@ public record Input(String name, String filename, Content content, Framing frami
 
     public Input withFraming(Framing newFraming) {
         return new Input(name, filename, content, newFraming);
+    }
+
+    static InputStream openStream(Path path, ReadActivity activity) throws IOException {
+        return PipeLineStream.isSupported(path)
+                ? new PipeLineStream(path, activity)
+                : new FileInputStream(path.toFile());
     }
 
     private static Input fromPath(Path path, Content content) {

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.TableDefinition;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class InputReader implements AutoCloseable {
     private static final int MAX_QUEUED_CHUNK_COUNT =
             Math.min(16, 2 * Runtime.getRuntime().availableProcessors());
+
+    private static final long BLOCKED_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** An empty value marks the end. */
     private final BlockingQueue<CompletableFuture<Optional<RowChunk>>> chunks =
@@ -60,6 +63,21 @@ public final class InputReader implements AutoCloseable {
     public long getIdlePeriod() {
         long period = activity.getIdlePeriod();
         return chunks.isEmpty() ? period : ReadActivity.BUSY;
+    }
+
+    /** Stops reading, and returns the chunks of everything that was read ahead. */
+    public List<RowChunk> drainChunks() throws InterruptedException {
+        activity.stopReading();
+        long timeoutNanos = activity.isStoppable() ? Long.MAX_VALUE : BLOCKED_READ_TIMEOUT_NANOS;
+        List<RowChunk> remainingChunks = new ArrayList<>();
+        try {
+            for (RowChunk chunk; (chunk = pollChunk(timeoutNanos)) != null; ) {
+                remainingChunks.add(chunk);
+            }
+        } catch (CancellationException | AustralisException | UncheckedIOException _) {
+            // An error ends the input, and the caller already has an earlier one.
+        }
+        return remainingChunks;
     }
 
     public boolean hasEnded() {

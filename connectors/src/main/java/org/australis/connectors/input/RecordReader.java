@@ -31,6 +31,7 @@ final class RecordReader {
 
         @Override
         public int read(byte[] buffer, int offset, int length) throws IOException {
+            context.activity().requireNotStopped();
             if (in.available() > 0) {
                 return in.read(buffer, offset, length);
             }

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
 import org.jspecify.annotations.Nullable;
@@ -42,18 +43,31 @@ public final class RejectionLog implements Closeable {
         return policy == ErrorPolicy.SKIP;
     }
 
+    /** Like {@link #addRejection} for each, but all are in the file before the first is thrown. */
+    public void addRejections(List<Rejection> rejections) {
+        if (policy == ErrorPolicy.FAIL && !rejections.isEmpty()) {
+            rejections.forEach(this::writeRejection);
+            throw AustralisException.invalid(rejections.getFirst().toString());
+        }
+        rejections.forEach(this::addRejection);
+    }
+
     /** Throws INVALID under {@link ErrorPolicy#FAIL}. The file is unbuffered, so a killed process leaves it complete. */
     public void addRejection(Rejection rejection) {
-        try {
-            file.write((Json.MAPPER.writeValueAsString(rejection) + "\n").getBytes(StandardCharsets.UTF_8));
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot write " + path, exception);
-        }
+        writeRejection(rejection);
         if (policy == ErrorPolicy.FAIL) {
             throw AustralisException.invalid(rejection.toString());
         }
         if (++count <= MAX_PRINTED_COUNT) {
             messages.println("skipped " + rejection);
+        }
+    }
+
+    private void writeRejection(Rejection rejection) {
+        try {
+            file.write((Json.MAPPER.writeValueAsString(rejection) + "\n").getBytes(StandardCharsets.UTF_8));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + path, exception);
         }
     }
 

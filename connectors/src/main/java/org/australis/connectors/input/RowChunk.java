@@ -111,7 +111,11 @@ public final class RowChunk {
                         .toList());
     }
 
-    long getLineNumber(int row) {
+    public String getText(int row) {
+        return rowRecords.get(row).text();
+    }
+
+    public long getLineNumber(int row) {
         return rowRecords.get(row).lineNumber();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -39,23 +40,11 @@ class UnboundedInputTest {
     @Test
     void aFollowedFileThatIsRewrittenToALargerSizeFails() throws IOException {
         Path file = Files.writeString(directory.resolve("input.csv"), "1\n");
-        try (InputStream stream = new GrowingFileStream(file)) {
+        try (InputStream stream = new GrowingFileStream(file, new FileInputStream(file.toFile()))) {
             assertThat(readText(stream)).isEqualTo("1\n");
             Files.writeString(file, "2\n3\n");
             assertThatThrownBy(() -> readText(stream)).hasMessageContaining("was truncated or replaced");
         }
-    }
-
-    @Test
-    void theNextReaderOfAPipeGetsTheStartOfAnIncompleteLine() throws IOException {
-        Path fragmentFile = directory.resolve("fragment");
-        InputStream pipe = createStream("1\n12", "34", "600\n");
-        InputStream first = new ResumablePipeStream(pipe, fragmentFile);
-        assertThat(readText(first) + readText(first)).isEqualTo("1\n1234");
-        assertThat(new ResumablePipeStream(pipe, fragmentFile).readAllBytes())
-                .asString(StandardCharsets.UTF_8)
-                .isEqualTo("1234600\n");
-        assertThat(fragmentFile).doesNotExist();
     }
 
     @Test

@@ -1,0 +1,143 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cli.SpooledRowsTest.closeAndReadRecord;
+import static org.australis.cli.SpooledRowsTest.startFollowing;
+
+import java.io.Writer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What an agent takes over from its predecessor: the spool, the pipe and the rejections. */
+@Timeout(60)
+class AgentHandoverTest extends SingleNodeFixture {
+    @Test
+    void aMissingSpoolStopsItsStreamsUntilItIsBack() throws Exception {
+        createTable("unmounted", 1, 2);
+        Path spool = directory.resolve("mount");
+        startFollowing("unmounted", writeFile("1,1,10", "3,1,30"), "--all-streams", "--spool=" + spool)
+                .close();
+        Path movedSpool = Files.move(spool, directory.resolve("other-mount"));
+        Path file = writeFile("5,1,50");
+
+        runCommand("ingest", "unmounted", file).assertFailure("may have unsent rows", spool.toString());
+        runCommand("ingest", "unmounted", file, "--all-streams", "--close", "--spool", movedSpool)
+                .assertSuccess();
+
+        assertThat(readRecord("unmounted")).isEqualTo("1,11,10 1,11,30 1,11,50");
+    }
+
+    @Test
+    void aLostSpoolIsIgnoredOnceItsRegistrationIsDeleted() throws Exception {
+        createTable("lost", 1);
+        startFollowing("lost", writeFile("1,1,10", "3,1,30")).close();
+        Files.move(directory.resolve("spool/lost"), directory.resolve("lost-spool"));
+
+        Matcher advice = Pattern.compile("delete \\[(.+)]")
+                .matcher(runWithInput("", "ingest", "lost").errors());
+        assertThat(advice.find()).isTrue();
+        Files.delete(Path.of(advice.group(1)));
+
+        assertThat(closeAndReadRecord("lost", "3,1,30")).isEqualTo("1,11,10 1,11,30");
+    }
+
+    /** Each marker ends a chunk, so the rows after the bad one are in later chunks of the same read. */
+    @Test
+    void aFatalBadRowKeepsTheRowsThatWereReadAhead() throws Exception {
+        createTable("ahead", 1);
+        Path pipe = directory.resolve("ahead.pipe");
+        Path rejects = directory.resolve("ahead.rejects");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                CommandProcess agent =
+                        startCommand("ingest", "ahead", pipe, "--follow", "--marker=END", "--rejects", rejects)) {
+            producer.write(StandardCharsets.UTF_8.encode(
+                    formatRows("1,1,10", "2,1,x", "3,1,30", "4,1,y", "5,1,50").replace("\n", "\nEND\n")));
+            assertThat(agent.waitForExit()).isOne();
+        }
+
+        assertThat(closeAndReadRecord("ahead", "6,1,60")).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60");
+        assertThat(rejects).content().hasLineCount(2);
+    }
+
+    @Test
+    void aRowThatCorrectedInputRepeatsIsNotAlsoRejected() {
+        createTable("resupplied", 1);
+        for (int runCount = 0; runCount < 2; runCount++) {
+            runWithInput(formatRows("1,1,10", "1.5,1,15", "2,1,x"), "ingest", "resupplied")
+                    .assertFailure("line 4");
+        }
+
+        assertThat(closeAndReadRecord("resupplied", "1,1,10", "2,1,20")).isEqualTo("1,11,10 1,11,20");
+        assertThat(directory.resolve("spool/resupplied.rejected.jsonl"))
+                .content()
+                .hasLineCount(1)
+                .contains("\"n\":15");
+    }
+
+    @Test
+    void equalRowsOfOneAnonymousPipeCountTwice() throws Exception {
+        createTable("twins", 1);
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "\"$@\"; echo restarting; exec \"$@\"", "sh"));
+        command.addAll(CommandProcess.createCommand(
+                List.of(), Main.class, "ingest", "twins", "--close", "--cluster", directory));
+        Process agents = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try (Writer producer = agents.outputWriter(StandardCharsets.UTF_8)) {
+            producer.append(formatRows("1,1,10", "2,1,x")).flush();
+            assertThat(agents.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("restarting");
+            producer.append(formatRows("1,1,10"));
+        }
+
+        assertThat(agents.waitFor()).isZero();
+        assertThat(readRecord("twins")).isEqualTo("1,11,10 1,11,10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWaitingAgentRepeatsTheRejectionsOfItsPredecessor(boolean namesStreams) throws Exception {
+        String table = "waiting_" + namesStreams;
+        createTable(table, 1, 2);
+        Path file = writeFile("1,1,10", "1,2,11");
+        String[] options = {"--max-lag=100ms", "--max-disorder=1s", "--on-error=skip", "--all-streams=" + namesStreams};
+        try (CommandProcess first = startFollowing(table, file, options);
+                CommandProcess second = startCommand(
+                        "ingest", table, file, "--follow", options[0], options[1], options[2], options[3])) {
+            second.waitForOutput("waiting until it ends");
+            appendText(file, formatTime(0.5) + ",1,5\n");
+            first.waitForOutput("the row is late");
+            first.sendSignal("KILL");
+
+            assertThat(second.waitForOutput("error.*|line 4.*\n").group()).contains("an earlier run has rejected");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N276", withExceptions = AssertionError.class)
+    void aRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams() throws Exception {
+        createTable("stray", 1, 2);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess owner = startCommand("ingest", "stray", writeFile("1,2,11", "9,2,91"), "--follow");
+                CommandProcess agent = startCommand("ingest", "stray", file, "--follow", "--on-error=skip")) {
+            owner.waitForOutput("acknowledged 1");
+            agent.waitForOutput("acknowledged 1");
+            appendText(file, formatTime(4) + ",2,41\n" + formatTime(6) + ",1,60\n");
+
+            assertThat(agent.waitForOutput("waiting until|acknowledged 2").group())
+                    .isEqualTo("acknowledged 2");
+        }
+    }
+}
