@@ -1,0 +1,272 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cli.SingleNodeFixture.runCommand;
+import static org.australis.cli.SingleNodeFixture.runWithInput;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.server.NodeServer;
+
+/**
+ * Writes rows of two streams to one input, between faults. The seed selects the options, the rows and the faults, while
+ * their timing relative to the agents is that of the operating system. An agent that exits is restarted.
+ */
+final class AgentFaultScenario implements AutoCloseable {
+    private static final int STEP_COUNT = 20;
+    private static final int MAX_DELAY_MILLIS = 2400;
+    private static final String EXPECTED_ERRORS =
+            "was truncated or replaced|column 'n'|the row is late|is sending to stream";
+
+    private enum Boundary {
+        DISORDER,
+        MARKER,
+        CLOCK
+    }
+
+    private enum Step {
+        KILL_AGENT,
+        OVERLAP_AGENTS,
+        PAUSE_AGENT,
+        STOP_NODE,
+        PAUSE_STREAM,
+        WRITE_BAD_ROW,
+        INTERRUPT_PRODUCER,
+        HEAL
+    }
+
+    private final String table;
+    private final AgentInput input;
+    private final SplittableRandom faultRandom;
+    private final SplittableRandom rowRandom;
+    private final Boundary boundary;
+    private final boolean namesStreams;
+    private final Path spoolRoot = SingleNodeFixture.directory.resolve("spool");
+    private final Path rejectsFile;
+    private final RowAudit audit = new RowAudit();
+    private final List<CommandProcess> agents = new ArrayList<>();
+    private final List<String> readableTags = new ArrayList<>();
+    private final List<ServerSocket> portReservations = new ArrayList<>();
+    private final StringBuilder trace = new StringBuilder();
+    private boolean skipsBadRows;
+    private boolean isNodeStopped;
+    private boolean isStreamPaused;
+    private long latestMillis = Instant.parse(SingleNodeFixture.formatTime(0)).toEpochMilli();
+    private long markerMillis;
+
+    AgentFaultScenario(String table, AgentInput input, long seed) {
+        this.table = table;
+        this.input = input;
+        faultRandom = new SplittableRandom(seed);
+        rowRandom = faultRandom.split();
+        boundary = Boundary.values()[faultRandom.nextInt(Boundary.values().length)];
+        namesStreams = faultRandom.nextBoolean();
+        skipsBadRows = faultRandom.nextBoolean() || boundary == Boundary.CLOCK;
+        rejectsFile = SingleNodeFixture.directory.resolve(table + ".rejects");
+    }
+
+    void runAndCheck() throws Exception {
+        executeSql("""
+                CREATE TABLE %1$s (ts TIMESTAMP(6), id INT NOT NULL, n INT, tag VARCHAR) WITH (stream_column = 'id');
+                CREATE STREAM '1' INTO %1$s; CREATE STREAM '2' INTO %1$s;
+                CREATE QUERY %1$s_rows WITH (replicas = 1) AS SELECT tag FROM %1$s""".formatted(table));
+        runStep(Step.HEAL);
+        for (int index = 0; index < STEP_COUNT; index++) {
+            writeRows(1 + faultRandom.nextInt(12), true);
+            Thread.sleep(faultRandom.nextInt(MAX_DELAY_MILLIS >> (2 * faultRandom.nextInt(4))));
+            runStep(Step.values()[faultRandom.nextInt(Step.values().length)]);
+            superviseAgents();
+        }
+        if (input.isReplayable()) {
+            audit.requireTags(readableTags);
+        }
+        runStep(Step.HEAL);
+        killAllAgents();
+        trace.append(runWithInput("", "ingest", table, "--all-streams", "--close")
+                .assertSuccess()
+                .errors());
+        List<String> storedTags = new ArrayList<>(RowAudit.readTags(spoolRoot.resolve(table + ".rejected.jsonl")));
+        storedTags.addAll(RowAudit.readTags(spoolRoot.resolve(table + ".abandoned.jsonl")));
+        audit.assertExactlyOnce(
+                RowAudit.findTags(SingleNodeFixture.readRecord(table)), storedTags, RowAudit.readTags(rejectsFile));
+    }
+
+    /** Returns the steps, the rows and the output of the ended agents. */
+    String getTrace() {
+        return trace.toString();
+    }
+
+    @Override
+    public void close() throws IOException {
+        killAllAgents();
+        startNode();
+        input.close();
+    }
+
+    private void runStep(Step step) throws Exception {
+        int agentIndex = faultRandom.nextInt(2) % Math.max(1, agents.size());
+        trace.append(Instant.now() + " " + step + ", agent index " + agentIndex + "\n");
+        switch (step) {
+            case KILL_AGENT -> killAgent(agents.get(agentIndex));
+            case OVERLAP_AGENTS -> {
+                if (agents.size() > 1) {
+                    killAgent(agents.getFirst());
+                }
+                startAgent();
+            }
+            case PAUSE_AGENT -> agents.get(agentIndex).sendSignal("STOP");
+            case STOP_NODE -> stopNode();
+            case PAUSE_STREAM -> {
+                if (!isNodeStopped && !isStreamPaused) {
+                    executeSql("ALTER STREAM '2' INTO " + table + " PAUSE");
+                    isStreamPaused = true;
+                }
+            }
+            case WRITE_BAD_ROW -> writeRows(1, false);
+            case INTERRUPT_PRODUCER -> {
+                if (input.interruptProducer()) {
+                    readableTags.clear();
+                }
+            }
+            case HEAL -> healAndWaitForRecord();
+        }
+    }
+
+    /** Ends all faults, and writes further rows until the record is stable beyond the earlier ones. */
+    private void healAndWaitForRecord() throws Exception {
+        startNode();
+        if (agents.size() > 1) {
+            killAgent(agents.getFirst());
+        }
+        for (CommandProcess agent : agents) {
+            agent.sendSignal("CONT");
+        }
+        if (isStreamPaused) {
+            executeSql("ALTER STREAM '2' INTO " + table + " RESUME");
+            isStreamPaused = false;
+        }
+        Instant until = Instant.ofEpochMilli(
+                Math.max(latestMillis, boundary == Boundary.CLOCK ? System.currentTimeMillis() : 0) + 1);
+        FutureTask<CommandResult> subscription =
+                new FutureTask<>(() -> runCommand("subscribe", table + "_rows", "--stable-only", "--until", until));
+        Thread.ofPlatform().daemon().start(subscription);
+        try {
+            while (!subscription.isDone()) {
+                superviseAgents();
+                writeRows(2, true);
+                Thread.sleep(100);
+            }
+            subscription.get().assertSuccess();
+        } finally {
+            subscription.cancel(true);
+        }
+    }
+
+    /** Rows are up to 900 ms out of order, which only {@code --max-lag} can make late. */
+    private void writeRows(int rowCount, boolean isValid) throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int row = 0; row < rowCount; row++) {
+            latestMillis = boundary == Boundary.CLOCK
+                    ? System.currentTimeMillis()
+                    : latestMillis + 100L * rowRandom.nextInt(4);
+            long timeMillis = Math.max(markerMillis, latestMillis - 100L * rowRandom.nextInt(10));
+            String tag = audit.createTag(isValid);
+            readableTags.add(tag);
+            lines.add("{\"ts\":\"%s\",\"id\":%d,\"n\":%s,\"tag\":\"%s\"}"
+                    .formatted(
+                            Instant.ofEpochMilli(timeMillis), 1 + rowRandom.nextInt(2), isValid ? "1" : "\"x\"", tag));
+            if (boundary == Boundary.MARKER && rowRandom.nextInt(6) == 0) {
+                markerMillis = latestMillis;
+                lines.add(AgentInput.MARKER + " " + Instant.ofEpochMilli(markerMillis));
+            }
+        }
+        lines.forEach(line -> trace.append(line).append('\n'));
+        input.writeLines(lines, agents);
+    }
+
+    /** Replayable input repeats its bad row, so the restart skips bad rows, as an operator's would. */
+    private void superviseAgents() throws Exception {
+        for (CommandProcess agent : List.copyOf(agents)) {
+            if (!agent.isAlive()) {
+                killAgent(agent);
+                String error = agent.readOutput()
+                        .lines()
+                        .filter(line -> line.startsWith("error"))
+                        .findFirst()
+                        .orElse("");
+                assertThat(error).as("the error of an agent").containsPattern(EXPECTED_ERRORS);
+                skipsBadRows |= input.isReplayable() && !error.contains("was truncated or replaced");
+            }
+        }
+        if (agents.isEmpty()) {
+            startAgent();
+        }
+    }
+
+    private void startAgent() throws IOException {
+        List<String> arguments = new ArrayList<>(List.of("ingest", table));
+        arguments.addAll(input.listArguments());
+        arguments.addAll(List.of("--rejects=" + rejectsFile, "--on-error=" + (skipsBadRows ? "skip" : "fail")));
+        arguments.addAll(
+                switch (boundary) {
+                    case DISORDER -> List.of();
+                    case MARKER -> List.of("--marker=" + AgentInput.MARKER);
+                    case CLOCK -> List.of("--max-lag=700ms", "--max-disorder=1s");
+                });
+        if (namesStreams) {
+            arguments.add("--all-streams");
+        }
+        trace.append(Instant.now() + " start " + arguments + "\n");
+        agents.add(SingleNodeFixture.startCommand(arguments.toArray()));
+    }
+
+    private void killAllAgents() throws IOException {
+        while (!agents.isEmpty()) {
+            killAgent(agents.getLast());
+        }
+    }
+
+    private void killAgent(CommandProcess agent) throws IOException {
+        agent.close();
+        agents.remove(agent);
+        audit.requireTags(RowAudit.readTags(spoolRoot.resolve(table)));
+        trace.append(
+                Instant.now() + " an agent has ended:\n" + agent.readOutput().indent(4));
+    }
+
+    /** Sockets that accept nothing keep the node's ports from the tests of other processes. */
+    private void stopNode() throws IOException {
+        if (!isNodeStopped) {
+            SingleNodeFixture.node.close();
+            isNodeStopped = true;
+            int port = new ClusterDirectory(SingleNodeFixture.directory)
+                    .readConfig()
+                    .getNode("r01-n01")
+                    .port();
+            portReservations.add(new ServerSocket(port, 0, InetAddress.getLoopbackAddress()));
+            portReservations.add(new ServerSocket(port + 1, 0, InetAddress.getLoopbackAddress()));
+        }
+    }
+
+    private void startNode() throws IOException {
+        if (isNodeStopped) {
+            while (!portReservations.isEmpty()) {
+                portReservations.removeLast().close();
+            }
+            SingleNodeFixture.node = NodeServer.start(new ClusterDirectory(SingleNodeFixture.directory), "r01-n01");
+            isNodeStopped = false;
+        }
+    }
+
+    private static void executeSql(String sql) {
+        runCommand("sql", "-e", sql).assertSuccess();
+    }
+}

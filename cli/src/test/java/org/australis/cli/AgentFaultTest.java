@@ -1,0 +1,50 @@
+package org.australis.cli;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Each valid row that an agent had spooled, or can read again, is in the record or a rejects file exactly once. The
+ * properties {@code agent.firstSeed} and {@code agent.seedCount} select other seeds.
+ */
+class AgentFaultTest extends SingleNodeFixture {
+    private static KafkaBroker broker;
+
+    @BeforeAll
+    static void startBroker() throws Exception {
+        broker = new KafkaBroker(directory.resolve("kafka"));
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        broker.close();
+    }
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("agent.firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("agent.seedCount", 4));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    @Timeout(180)
+    void faultsNeitherLoseNorDuplicateARow(long seed) throws Exception {
+        String table = "seed" + seed;
+        AgentInput input = switch (Math.floorMod(seed, 4)) {
+            case 0 -> new AgentInput.FollowedFile(directory.resolve(table + ".jsonl"));
+            case 1 -> new AgentInput.NamedPipe(directory.resolve(table + ".pipe"));
+            case 2 -> new AgentInput.TcpSender();
+            default -> new AgentInput.Topic(broker, table);
+        };
+        AgentFaultScenario scenario = new AgentFaultScenario(table, input, seed);
+        try (scenario) {
+            scenario.runAndCheck();
+        } catch (Exception | AssertionError failure) {
+            throw new AssertionError("seed " + seed + ": " + failure + "\n" + scenario.getTrace(), failure);
+        }
+    }
+}
