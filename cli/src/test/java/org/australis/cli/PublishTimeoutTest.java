@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerInterceptor;
@@ -160,6 +163,35 @@ class PublishTimeoutTest extends SingleNodeFixture {
             assertThat(publisher.waitForOutput("publishing from (\\S+) to").group(1))
                     .isEqualTo(formatTime(second));
         }
+    }
+
+    @Test
+    void aStateBeyondTheSizeLimitOfARecordIsStoredAndRestored() throws Exception {
+        createTable("large", 1, 2);
+        broker.createTopic("large", 1);
+        runCommand("sql", "-e", "CREATE QUERY keyed WITH (replicas = 1, key = 'n') AS SELECT n FROM large")
+                .assertSuccess();
+        int rowCount = 120_000;
+        String[] rows = IntStream.range(0, rowCount)
+                .mapToObj(row -> "1.%06d,1,%d".formatted(row, row))
+                .toArray(String[]::new);
+        Path configFile = Files.writeString(
+                directory.resolve("large.properties"),
+                Files.readString(broker.getConfigFile()) + "max.request.size=800000\n");
+        Object[] command = {"publish", "keyed", "--topic=large", "--changes", "--kafka-config", configFile};
+        runCommand("ingest", "large", writeFile(rows), "--all-streams").assertSuccess();
+        try (CommandProcess publisher = startCommand(command);
+                KafkaConsumer<String, String> consumer = broker.createConsumer("large")) {
+            for (int recordCount = 0;
+                    recordCount < rowCount;
+                    recordCount += consumer.poll(Duration.ofMillis(100)).count()) {
+                publisher.requireNoFailure();
+            }
+        }
+        runCommand("ingest", "large", writeFile("2,2,1"), "--all-streams", "--close")
+                .assertSuccess();
+
+        assertThat(runCommand(command).assertSuccess().errors()).contains("published 1 records");
     }
 
     private static CommandResult publishRow(String name) throws Exception {

@@ -166,7 +166,7 @@ public final class KafkaPublisher {
             producer.send(new ProducerRecord<>(
                     output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()));
         }
-        producer.send(stateTopic.createRecord(state, isInitial));
+        stateTopic.createRecords(state, isInitial).forEachOrdered(producer::send);
         producer.commitTransaction();
         transactionNanos = null;
         committedRecordCount += records.size();

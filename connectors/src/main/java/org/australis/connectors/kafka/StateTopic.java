@@ -1,12 +1,16 @@
 package org.australis.connectors.kafka;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -21,8 +25,11 @@ import org.australis.core.wire.Json;
 
 /** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
 final class StateTopic {
-    /** The encoders read all versions. Version 2 added tolerances, and version 3 a state that is only a start time. */
+    /** The encoders read all versions. Version 2 added tolerances, and version 3 a state that is only a start time, and entries of several records. */
     private static final int VERSION = 3;
+
+    /** In Base64, a part fits Kafka's default limit of 1 MiB per record. */
+    private static final int PART_BYTES = 512 << 10;
 
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
@@ -41,7 +48,8 @@ final class StateTopic {
             int index,
             byte[] state,
             long firstId,
-            boolean isInitial) {}
+            boolean isInitial,
+            int part) {}
 
     StateTopic(KafkaOutput output, long firstId, Consumer<String> messages) {
         this.firstId = firstId;
@@ -53,7 +61,7 @@ final class StateTopic {
     /** Returns the committed entries from the last snapshot on. Call it after {@code initTransactions} has ended the earlier run's transaction. An empty initial entry stands for no state. */
     List<byte[]> loadState() throws InterruptedException {
         isInitial = false;
-        List<byte[]> entries = new ArrayList<>();
+        List<ByteArrayOutputStream> entries = new ArrayList<>();
         try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
             TopicConsumer.listPartitions(consumer, output.topic());
             long endOffset = prepareTopic();
@@ -65,8 +73,8 @@ final class StateTopic {
                 }
             }
         }
-        entries.removeIf(entry -> entry.length == 0 && isInitial);
-        return entries;
+        entries.removeIf(entry -> entry.size() == 0 && isInitial);
+        return entries.stream().map(ByteArrayOutputStream::toByteArray).toList();
     }
 
     /** Returns the first id of the query to which the loaded state belongs. */
@@ -79,29 +87,43 @@ final class StateTopic {
         return isInitial;
     }
 
-    ProducerRecord<byte[], byte[]> createRecord(EventEncoder.StateEntry entry, boolean isInitialEntry) {
-        StoredState stored = new StoredState(
-                VERSION,
-                output.query(),
-                output.topic(),
-                output.publishesChanges(),
-                entry.index(),
-                entry.bytes(),
-                firstId,
-                isInitialEntry);
-        byte[] key = (entry.index() + " " + output.transactionalId()).getBytes(StandardCharsets.UTF_8);
-        return new ProducerRecord<>(partition.topic(), partition.partition(), key, Json.encode(stored));
+    /** Returns the consecutive parts of {@code entry}, which must be in one transaction. */
+    Stream<ProducerRecord<byte[], byte[]>> createRecords(EventEncoder.StateEntry entry, boolean isInitialEntry) {
+        byte[] bytes = entry.bytes();
+        return IntStream.range(0, Math.max(1, Math.ceilDiv(bytes.length, PART_BYTES)))
+                .mapToObj(part -> {
+                    StoredState stored = new StoredState(
+                            VERSION,
+                            output.query(),
+                            output.topic(),
+                            output.publishesChanges(),
+                            entry.index(),
+                            Arrays.copyOfRange(
+                                    bytes, part * PART_BYTES, Math.min(bytes.length, (part + 1) * PART_BYTES)),
+                            firstId,
+                            isInitialEntry,
+                            part);
+                    String key = entry.index() + (part == 0 ? "" : "." + part) + " " + output.transactionalId();
+                    return new ProducerRecord<>(
+                            partition.topic(),
+                            partition.partition(),
+                            key.getBytes(StandardCharsets.UTF_8),
+                            Json.encode(stored));
+                });
     }
 
-    /** Updates of earlier snapshots remain until their key is reused, but they all precede the last snapshot. */
-    private void addEntry(ConsumerRecord<byte[], byte[]> record, List<byte[]> entries) {
+    /** Parts and updates of earlier snapshots remain until their key is reused, but they all precede the last snapshot. */
+    private void addEntry(ConsumerRecord<byte[], byte[]> record, List<ByteArrayOutputStream> entries) {
         String key = record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
         if (key.substring(key.indexOf(' ') + 1).equals(output.transactionalId())) {
             StoredState stored = Json.decode(record.value(), StoredState.class);
-            if (stored.index() == 0) {
+            if (stored.index() == 0 && stored.part() == 0) {
                 entries.clear();
             }
-            entries.add(validateState(stored));
+            if (stored.part() == 0 || entries.isEmpty()) {
+                entries.add(new ByteArrayOutputStream());
+            }
+            entries.getLast().writeBytes(validateState(stored));
             isInitial = stored.isInitial();
             firstId = stored.firstId() == 0 ? firstId : stored.firstId();
         }
