@@ -88,6 +88,27 @@ class AgentHandoverTest extends SingleNodeFixture {
     }
 
     @Test
+    void anAbandonedRowOfARecoveredSegmentAndOfTheInputIsStoredOnce() throws Exception {
+        createTable("abandoned", 1, 2);
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO abandoned PAUSE").assertSuccess();
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startCommand("ingest", "abandoned", file, "--follow", "--stream=1")) {
+            agent.waitForOutput("waiting for RESUME");
+        }
+        runCommand("ingest", "abandoned", writeFile(), "--stream=2", "--until", formatTime(2))
+                .assertSuccess();
+        readRecordUntil("abandoned", 2);
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO abandoned RESUME").assertSuccess();
+
+        runCommand("ingest", "abandoned", file, "--all-streams", "--close").assertSuccess();
+
+        assertThat(readRecord("abandoned")).isEqualTo("1,11,30");
+        assertThat(directory.resolve("spool/abandoned.abandoned.jsonl"))
+                .content()
+                .hasLineCount(1);
+    }
+
+    @Test
     void equalRowsOfOneAnonymousPipeCountTwice() throws Exception {
         createTable("twins", 1);
         List<String> command = new ArrayList<>(List.of("sh", "-c", "\"$@\"; echo restarting; exec \"$@\"", "sh"));

@@ -7,19 +7,22 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.australis.connectors.input.ConvertedRows;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rows that do not enter the record, as JSON Lines in {@code TABLE.abandoned.jsonl} or {@code TABLE.rejected.jsonl}. The
- * file is only appended to. Each line of an earlier run cancels one equal row, so that repeated input adds nothing.
+ * file is only appended to. Each line of an earlier run or of another origin cancels one equal row, so that repeated input adds nothing.
  * Thread-safe.
  */
 final class AbandonedRowFile {
@@ -27,7 +30,12 @@ final class AbandonedRowFile {
     private final TableDefinition table;
     private final Consumer<String> messages;
     private final Set<String> reportedCauses = new HashSet<>();
-    private @Nullable Long2IntOpenHashMap earlierCountsByHash;
+    private final Map<Object, Long2IntOpenHashMap> countsByOrigin = new HashMap<>();
+    private @Nullable Long2IntOpenHashMap storedCountsByHash;
+
+    /** Only the rows before this time can have several origins, so later ones take no memory. */
+    private long overlapEnd = Timestamps.BEGINNING;
+
     private volatile long rowCount;
 
     AbandonedRowFile(Path directory, TableDefinition table, String suffix, Consumer<String> messages) {
@@ -36,25 +44,38 @@ final class AbandonedRowFile {
         path = directory.resolve(URLEncoder.encode(table.name(), StandardCharsets.UTF_8) + suffix);
     }
 
-    /** Returns when {@code rows} would survive a power loss. Each {@code cause} is reported once. */
-    synchronized void appendRows(Batch rows, String cause) {
+    synchronized void extendOverlap(long time) {
+        overlapEnd = Math.max(overlapEnd, time);
+    }
+
+    /** Returns when {@code rows} would survive a power loss. Each {@code cause} is reported once. {@code origin} identifies the input or a recovered spool. */
+    synchronized void appendRows(Batch rows, String cause, Object origin) {
         if (rows.isEmpty()) {
             return;
         }
         try {
-            Long2IntOpenHashMap counts = earlierCountsByHash == null ? countLines() : earlierCountsByHash;
-            earlierCountsByHash = counts;
+            Long2IntOpenHashMap counts = storedCountsByHash == null ? countLines() : storedCountsByHash;
+            storedCountsByHash = counts;
+            Long2IntOpenHashMap originCounts = countsByOrigin.computeIfAbsent(origin, _ -> new Long2IntOpenHashMap());
+            List<Long> overlappingHashes = new ArrayList<>();
             List<String> lines = new ArrayList<>();
             for (int row = 0; row < rows.rowCount(); row++) {
                 String line = ConvertedRows.formatRow(table.schema(), rows, row);
                 long hash = hashLine(line);
-                if (counts.get(hash) > 0) {
-                    counts.addTo(hash, -1);
+                if (counts.get(hash) > originCounts.get(hash)) {
+                    originCounts.addTo(hash, 1);
                 } else {
                     lines.add(line);
+                    if (rows.times()[row] < overlapEnd) {
+                        overlappingHashes.add(hash);
+                    }
                 }
             }
             LineFiles.appendLines(path, lines);
+            for (long hash : overlappingHashes) {
+                counts.addTo(hash, 1);
+                originCounts.addTo(hash, 1);
+            }
         } catch (IOException exception) {
             throw new UncheckedIOException(
                     "cannot write " + path + " (" + exception + "); pass a writable directory with --spool", exception);

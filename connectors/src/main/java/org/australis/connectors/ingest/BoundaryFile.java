@@ -49,21 +49,33 @@ final class BoundaryFile {
 
     /** Reads the file, once this run has locked {@code streams}. */
     void loadHistories(List<String> streams) {
-        loadedHistories = new HashMap<>();
         if (ownSuffix == null && !streams.isEmpty()) {
             ownSuffix = DIRECTORY_PREFIX + StateFiles.computeDigest(Collections.min(streams)) + "/" + SUFFIX;
         }
         List<Path> paths = new ArrayList<>(files.listCopies(SUFFIX));
         files.listSuffixes(DIRECTORY_PREFIX)
                 .forEach(directory -> paths.addAll(files.listCopies(directory + "/" + SUFFIX)));
+        loadedHistories = readAllHistories(paths);
+        streams.forEach(stream -> lockedHistories.put(stream, getHistory(stream)));
+    }
+
+    /** Returns the boundaries in the file of the earlier releases, which no run of this one changes. */
+    Map<String, Long> readLegacyBoundaries() {
+        return readAllHistories(files.listCopies(SUFFIX)).entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().boundary()));
+    }
+
+    private static Map<String, StreamHistory> readAllHistories(List<Path> paths) {
+        Map<String, StreamHistory> histories = new HashMap<>();
         for (Path path : paths) {
             try {
-                mergeHistories(loadedHistories, readHistories(path));
+                mergeHistories(histories, readHistories(path));
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot read " + path, exception);
             }
         }
-        streams.forEach(stream -> lockedHistories.put(stream, getHistory(stream)));
+        return histories;
     }
 
     /** Returns the history that a stream had at the last {@link #loadHistories}. */

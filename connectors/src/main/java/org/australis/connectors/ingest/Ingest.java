@@ -22,7 +22,6 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.source.Hole;
-import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
 
 /** Sends inputs to one table of a cluster. It keeps trying while the cluster is unavailable. */
@@ -175,7 +174,7 @@ public final class Ingest {
             return new SourceOptions(MAX_UNACKNOWLEDGED_BYTES, null);
         }
         try {
-            Directories.createPrivate(directory.path());
+            directory.createDirectory();
         } catch (IOException exception) {
             throw AustralisException.invalid("cannot create the spool directory " + directory.path() + " (" + exception
                     + "); pass a writable one with --spool");

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts rows and segments, and reports them periodically from its own thread, since sending may block. Thread-safe. */
 final class IngestProgress implements AutoCloseable {
     private static final long REPORT_INTERVAL_NANOS = 2 * Timestamps.SECOND;
+    private static final String ABANDONMENT_CAUSE = "rows of an abandoned span cannot enter the record";
 
     private final Consumer<String> messages;
     private final AbandonedRowFile rejectedRows;
@@ -75,16 +76,23 @@ final class IngestProgress implements AutoCloseable {
     }
 
     void storeAbandonedRows(Batch rows) {
-        abandonedRows.appendRows(rows, "rows of an abandoned span cannot enter the record");
+        abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, this);
     }
 
     /** Stores rows that leave a spool without being committed. */
     void storeRejectedRows(Batch rows, String cause) {
-        rejectedRows.appendRows(rows, cause);
+        rejectedRows.appendRows(rows, cause, this);
+    }
+
+    /** Declares that a recovered spool has segments up to {@code time}, which the input may repeat. */
+    void addRecoveredBoundary(long time) {
+        abandonedRows.extendOverlap(time);
+        rejectedRows.extendOverlap(time);
     }
 
     /** {@code countsRows} is false for a source whose rows {@link #addSegment} does not count. */
     PauseHandler createPauseHandler(boolean countsRows, boolean hasSpool) {
+        Object origin = countsRows ? this : new Object();
         return new PauseHandler() {
             @Override
             public void onPause(String stream) {
@@ -96,13 +104,13 @@ final class IngestProgress implements AutoCloseable {
             @Override
             public void storeRefusedRows(Batch rows) {
                 if (hasSpool) {
-                    storeRejectedRows(rows, "the cluster has refused spooled rows");
+                    rejectedRows.appendRows(rows, "the cluster has refused spooled rows", origin);
                 }
             }
 
             @Override
             public void storeAbandonedRows(Batch rows) {
-                IngestProgress.this.storeAbandonedRows(rows);
+                abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, origin);
                 synchronized (IngestProgress.this) {
                     abandonedRowCount += countsRows ? rows.rowCount() : 0;
                 }

@@ -9,6 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.client.Source;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
@@ -125,7 +128,7 @@ final class RowIntake implements ChunkFilter {
 
     @Override
     public RowChunk filterChunk(RowChunk readChunk) {
-        RowChunk chunk = skewFilter.filterChunk(readChunk);
+        RowChunk chunk = skewFilter.filterChunk(convertLegacyRows(readChunk));
         Batch rows = chunk.getRows();
         if (!rows.isEmpty() && firstRowTime == Timestamps.END) {
             firstRowTime = rows.times()[0];
@@ -133,18 +136,7 @@ final class RowIntake implements ChunkFilter {
         if (!mayRejectLateRows()) {
             return chunk;
         }
-        try {
-            // A row that may yet be rejected must not wait for the lock of its stream.
-            acquireStreams(
-                    resolver.listNewStreams(rows).stream()
-                            .filter(stream -> recovery.tryLockStream(stream.name()))
-                            .toList(),
-                    getStatusTimeoutNanos());
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
-        }
+        acquireUnlockedStreams(rows);
         if (isSocket() && resolver.hasAcquiredStreams()) {
             chunk = rejectLockedRows(chunk);
         }
@@ -235,6 +227,37 @@ final class RowIntake implements ChunkFilter {
             storeInputState(RunDirectory.Failure.CONFLICT);
         } else if (!isSocket()) {
             storeInputState(RunDirectory.Failure.BAD_INPUT);
+        }
+    }
+
+    private RowChunk convertLegacyRows(RowChunk chunk) {
+        LegacySpans spans = recovery.findLegacySpans();
+        if (spans == null || !chunk.mayHaveQuotedEmptyStrings()) {
+            return chunk;
+        }
+        Batch rows = chunk.getRows();
+        acquireUnlockedStreams(rows);
+        Set<Long> legacyLines = IntStream.range(0, rows.rowCount())
+                .filter(row -> rows.times()[row]
+                        < spans.getEnd(target.getStream(cutter.readStreamValue(rows, row))
+                                .name()))
+                .mapToObj(chunk::getLineNumber)
+                .collect(Collectors.toSet());
+        return legacyLines.isEmpty() ? chunk : chunk.convertLegacyLines(legacyLines::contains);
+    }
+
+    private void acquireUnlockedStreams(Batch rows) {
+        try {
+            // A row that may yet be rejected must not wait for the lock of its stream.
+            acquireStreams(
+                    resolver.listNewStreams(rows).stream()
+                            .filter(stream -> recovery.tryLockStream(stream.name()))
+                            .toList(),
+                    getStatusTimeoutNanos());
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
         }
     }
 

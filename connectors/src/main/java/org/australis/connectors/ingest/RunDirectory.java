@@ -28,6 +28,9 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     private static final String STREAM_LIST = "streams.v1";
     private static final String INPUT_STATE = "input.v1.json";
 
+    /** An empty file that the runs of earlier releases lack. See {@link LegacySpans}. */
+    private static final String VERSION_FILE = "run.v2";
+
     /** Why a run has ended early. A crash leaves NONE. */
     enum Failure {
         NONE,
@@ -80,6 +83,17 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     /** Returns the name, which is unique among all spool directories. */
     String getName() {
         return path.getFileName().toString();
+    }
+
+    /** The first {@link #addStreams} makes the version durable. */
+    void createDirectory() throws IOException {
+        Directories.createPrivate(path);
+        Files.createFile(path.resolve(VERSION_FILE));
+    }
+
+    /** The stream list is checked on both sides, since it is created after the version and deleted before it. */
+    boolean isLegacy() {
+        return hasStreamList() && !Files.exists(path.resolve(VERSION_FILE)) && hasStreamList();
     }
 
     boolean hasStreamList() {

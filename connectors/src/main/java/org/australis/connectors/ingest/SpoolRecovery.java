@@ -2,6 +2,7 @@ package org.australis.connectors.ingest;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,6 +48,8 @@ final class SpoolRecovery implements AutoCloseable {
     private final IngestProgress progress;
     private final Consumer<String> messages;
     private final StreamLocks locks;
+    private final LegacySpans legacySpans;
+    private final boolean hasLegacyInput;
     /** By directory name, and so oldest first. */
     private final Map<String, RecoveredSpool> openSpools = new TreeMap<>();
     /** The spools that are closed for the runs of other streams, while this run has yet to take held rows from them. */
@@ -87,7 +90,17 @@ final class SpoolRecovery implements AutoCloseable {
         if (ownDirectory != null) {
             registry.registerRoot();
         }
+        boolean hasLegacySpool = registry.listDirectories().stream().anyMatch(RunDirectory::isLegacy);
+        legacySpans = new LegacySpans(stateFiles, boundaryFile.readLegacyBoundaries());
+        legacySpans.loadEnds();
+        hasLegacyInput = hasLegacySpool || !legacySpans.isEmpty();
         locks = new StreamLocks(stateFiles, messages);
+    }
+
+    /** Returns null unless an earlier release has run on this machine. It is complete for the acquired streams. */
+    @Nullable
+    LegacySpans findLegacySpans() {
+        return hasLegacyInput ? legacySpans : null;
     }
 
     void lockInput(String inputId) throws InterruptedException {
@@ -121,6 +134,7 @@ final class SpoolRecovery implements AutoCloseable {
         }
         // Another run stores the boundaries of a spool before it deletes it, so they are read after the listing.
         boundaryFile.loadHistories(streams);
+        legacySpans.loadEnds();
         if (hasWaited) {
             target.refreshStatuses();
         }
@@ -387,6 +401,14 @@ final class SpoolRecovery implements AutoCloseable {
         boundaryFile.loadHistories(List.of());
         heldRows.replaceAll((stream, rows) -> rows.slice(findSentBoundary(stream), Timestamps.END));
         heldRows.values().removeIf(Batch::isEmpty);
+        if (directory.isLegacy()) {
+            Map<String, Long> ends = new HashMap<>(recovery.boundaries());
+            heldRows.forEach((stream, rows) -> ends.put(
+                    stream,
+                    Arrays.stream(rows.times(), 0, rows.rowCount()).max().orElseThrow() + 1));
+            legacySpans.storeEnds(ends);
+        }
+        recovery.boundaries().values().forEach(progress::addRecoveredBoundary);
         RecoveredSpool spool = new RecoveredSpool(directory, source, heldRows);
         heldRows.keySet().removeAll(takenStreams);
         openSpools.put(directory.getName(), spool);

@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -28,8 +30,11 @@ public final class RowChunk {
     private final long connection;
     private final boolean endsConnection;
 
+    /** Null unless a record may have a quoted empty field that is read as an empty string. */
+    private final @Nullable Function<LongPredicate, RowChunk> reconversion;
+
     RowChunk(String inputName, Batch rows, List<TextRecord> rowRecords, List<Rejection> rejections) {
-        this(inputName, rows, rowRecords, rejections, OptionalLong.empty(), NO_CONNECTION, false);
+        this(inputName, rows, rowRecords, rejections, OptionalLong.empty(), NO_CONNECTION, false, null);
     }
 
     private RowChunk(
@@ -39,7 +44,9 @@ public final class RowChunk {
             List<Rejection> rejections,
             OptionalLong marker,
             long connection,
-            boolean endsConnection) {
+            boolean endsConnection,
+            @Nullable Function<LongPredicate, RowChunk> reconversion) {
+        this.reconversion = reconversion;
         this.connection = connection;
         this.endsConnection = endsConnection;
         this.marker = marker;
@@ -51,7 +58,7 @@ public final class RowChunk {
 
     static RowChunk createMarker(TextRecord line, long boundary) {
         return new RowChunk(
-                "marker", Batch.EMPTY, List.of(line), List.of(), OptionalLong.of(boundary), NO_CONNECTION, false);
+                "marker", Batch.EMPTY, List.of(line), List.of(), OptionalLong.of(boundary), NO_CONNECTION, false, null);
     }
 
     public static RowChunk createRejected(Rejection rejection) {
@@ -60,7 +67,22 @@ public final class RowChunk {
 
     /** Returns the chunk as one of a connection. They are numbered from 1 in the order of their arrival. */
     public RowChunk withConnection(long number, boolean isLast) {
-        return new RowChunk(inputName, rows, rowRecords, rejections, marker, number, isLast);
+        return new RowChunk(inputName, rows, rowRecords, rejections, marker, number, isLast, reconversion);
+    }
+
+    RowChunk withReconversion(Function<LongPredicate, RowChunk> function) {
+        return new RowChunk(inputName, rows, rowRecords, rejections, marker, connection, endsConnection, function);
+    }
+
+    public boolean mayHaveQuotedEmptyStrings() {
+        return reconversion != null;
+    }
+
+    /** Converts the records again. A quoted empty field is NULL in those whose line number {@code isLegacyLine} accepts. */
+    public RowChunk convertLegacyLines(LongPredicate isLegacyLine) {
+        return reconversion == null
+                ? this
+                : reconversion.apply(isLegacyLine).withConnection(connection, endsConnection);
     }
 
     public long getConnection() {

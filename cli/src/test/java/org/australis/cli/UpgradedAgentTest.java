@@ -1,0 +1,33 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class UpgradedAgentTest extends SingleNodeFixture {
+    /** An earlier release left the same spool for a quoted empty field as this one does for an unquoted one, apart from two files. */
+    @Test
+    void aQuotedEmptyFieldStaysNullInTheSpansOfAnEarlierRelease() throws Exception {
+        runCommand("sql", "-e", """
+                CREATE TABLE t (ts TIMESTAMP(6), id INT, n VARCHAR); CREATE STREAM 's' INTO t;
+                CREATE QUERY t_rows WITH (replicas = 1) AS SELECT id, n IS NULL AS is_null FROM t""").assertSuccess();
+        SpooledRowsTest.startFollowing("t", writeFile("1,1,", "3,3,")).close();
+        try (DirectoryStream<Path> spools = Files.newDirectoryStream(directory.resolve("spool/t"))) {
+            for (Path spool : spools) {
+                Files.deleteIfExists(spool.resolve("run.v2"));
+                Files.delete(spool.resolve("input.v1.json"));
+            }
+        }
+        String input = formatRows("1,1,\"\"", "3,3,\"\"", "5,5,\"\"");
+
+        runWithInput(input, "ingest", "t").assertSuccess();
+        runWithInput(input, "ingest", "t", "--close").assertSuccess();
+
+        assertThat(readRecord("t")).isEqualTo("1,true 3,true 5,false");
+    }
+}
