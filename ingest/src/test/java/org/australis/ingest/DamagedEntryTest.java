@@ -12,21 +12,30 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage costs only the damaged entries. Each region has one node, so a set has two members. */
 class DamagedEntryTest {
+    /** The last chunk has about 8 KiB, so that two damaged sectors do not overlap and intact entries follow them. */
+    private static final String LARGE_LAST_CHUNK = "large-last-chunk";
+
     private final IngestCluster cluster = new IngestCluster(11, 3, 1, Map.of("retention", "10s"));
     private final SimulatedWorld world = cluster.world;
     private final TestSite site = cluster.startSite();
     private final List<SimulatedProcess> members = List.of(cluster.getMember(0), cluster.getMember(1));
 
     @BeforeEach
-    void commitSeveralChunks() {
+    void commitSeveralChunks(TestInfo test) {
         world.runFor(30 * SECOND);
+        if (test.getTags().contains(LARGE_LAST_CHUNK)) {
+            SimulatedProcess member = members.getFirst();
+            world.runUntil(() -> member.getDisk().getFileSize(listChunks(member).getLast()) / 1024 == 8, 30 * SECOND);
+        }
         site.finish();
         world.runFor(5 * SECOND);
     }
@@ -72,6 +81,7 @@ class DamagedEntryTest {
     }
 
     @Test
+    @Tag(LARGE_LAST_CHUNK)
     void membersRepairDifferentSectorsOfTheLastChunk() {
         for (int index = 0; index < 2; index++) {
             SimulatedDisk disk = members.get(index).getDisk();
@@ -89,6 +99,7 @@ class DamagedEntryTest {
 
     @ParameterizedTest
     @CsvSource({"0, false", "100, true", "1024, false", "1024, true"})
+    @Tag(LARGE_LAST_CHUNK)
     void rowsAfterASectorThatEveryMemberHasLostStayReadable(int position, boolean isUnreadable) {
         for (SimulatedProcess member : members) {
             String path = listChunks(member).getLast();
