@@ -67,7 +67,7 @@ final class ChannelFactory {
                     listener,
                     () -> new MissingInput(
                             MissingInput.Cause.ABSENT, query.getScan(scan).table(), region, sites, "", start),
-                    () -> query.listScanMembers(endpoint.config(), scan, region)));
+                    () -> query.listScanProducers(endpoint.config(), scan, region, endpoint.region())));
         });
         return channels;
     }

@@ -28,6 +28,8 @@ import org.australis.ingest.replication.Probes;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.streams.StreamCoordinator;
 import org.australis.ingest.streams.StreamMethods;
+import org.australis.protocol.source.MemberMessage;
+import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.Rpc;
 import org.australis.transport.session.Service;
@@ -202,6 +204,7 @@ public final class IngestService implements LocalPartitions {
     /** An entry that is no later than the log is outdated: the copy has lost its membership file, and the catalog copy is old. */
     private boolean isReleased(Member member) {
         return !member.getEntry().listHolders().contains(endpoint.name())
+                && !member.isStandby()
                 && member.getEntry().epoch()
                         > member.getStore().getLogged().getLastPosition().term().epoch();
     }
@@ -306,8 +309,12 @@ public final class IngestService implements LocalPartitions {
         }
 
         @Override
-        public @Nullable PartitionEntry findEntry(PartitionId id) {
-            return entries.get(id);
+        public MemberMessage.@Nullable Status findRedirection(PartitionId id) {
+            PartitionEntry entry = entries.get(id);
+            return entry == null
+                    ? null
+                    : new MemberMessage.Status(
+                            entry.epoch(), entry.listReceivers(catalog.getSnapshot()), Term.NONE, Term.NONE);
         }
     }
 }

@@ -8,7 +8,6 @@ import java.util.Objects;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes of the home region are killed, so the set moves to other regions, which copy the history slowly. */
 class HomeReturnTest {
@@ -36,7 +35,6 @@ class HomeReturnTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
     void regionThatIsCutOffAsItRestartsReceivesItsInput() {
         homeNodes.forEach(node -> world.getProcess(node).restart());
         cluster.network.isolate(IngestCluster.HOME);

@@ -1,16 +1,29 @@
 package org.australis.catalog.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
 
 /**
  * The replica set of an ingest partition, stored under {@code id.toString()}.
  *
  * @param members the preferred primary, then the other members in the home region, then the remote one
  * @param predecessors earlier sets, oldest first. Their members keep their copies until this set has all retained rows.
+ * @param standbys while the set has no member in the home region, the last ones there. They keep their copies and serve
+ *     tentative scans in that region, which may be cut off before the set has returned. They never count in a commit.
  */
-public record PartitionEntry(PartitionId id, long epoch, List<String> members, List<ReplicaSet> predecessors) {
+public record PartitionEntry(
+        PartitionId id,
+        long epoch,
+        List<String> members,
+        List<ReplicaSet> predecessors,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> standbys) {
     public static final CatalogKind<PartitionEntry> KIND = new CatalogKind<>("partition", PartitionEntry.class);
 
     /** The members of one epoch. */
@@ -20,8 +33,29 @@ public record PartitionEntry(PartitionId id, long epoch, List<String> members, L
         this(id, epoch, members, List.of());
     }
 
+    public PartitionEntry(PartitionId id, long epoch, List<String> members, List<ReplicaSet> predecessors) {
+        this(id, epoch, members, predecessors, List.of());
+    }
+
     public PartitionEntry createSuccessor(List<String> nextMembers) {
         return new PartitionEntry(id, epoch + 1, nextMembers, listReplicaSets());
+    }
+
+    public PartitionEntry withStandbys(List<String> nodes) {
+        return new PartitionEntry(id, epoch, members, predecessors, nodes);
+    }
+
+    /** Returns the standbys that are neither draining nor removed. */
+    public List<String> listActiveStandbys(CatalogSnapshot snapshot) {
+        return standbys.stream()
+                .filter(node -> NodeEntry.isActive(snapshot, node))
+                .toList();
+    }
+
+    /** Returns the nodes that a source sends to: the members, then the active standbys. */
+    public List<String> listReceivers(CatalogSnapshot snapshot) {
+        return Stream.concat(members.stream(), listActiveStandbys(snapshot).stream())
+                .toList();
     }
 
     /** Returns the predecessors and then this set. */

@@ -1,5 +1,6 @@
 package org.australis.dataflow.deployment;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -252,12 +253,26 @@ public final class DeployedQuery {
      * same one, which then scans once for all of them.
      */
     public List<String> listScanMembers(ClusterConfig config, int scan, String region) {
-        PartitionEntry partition = catalog.getSnapshot()
-                .find(PartitionEntry.KIND, new PartitionId(getScan(scan).table(), region).toString());
+        PartitionEntry partition = findPartition(scan, region);
         if (partition == null) {
             return List.of();
         }
         return ScanMembers.listByPreference(config, partition, entry.id());
+    }
+
+    /** Returns {@link #listScanMembers}, and then the standbys if {@code consumerRegion} is theirs. */
+    public List<String> listScanProducers(ClusterConfig config, int scan, String region, String consumerRegion) {
+        List<String> producers = new ArrayList<>(listScanMembers(config, scan, region));
+        PartitionEntry partition = findPartition(scan, region);
+        if (partition != null && region.equals(consumerRegion)) {
+            producers.addAll(partition.listActiveStandbys(catalog.getSnapshot()));
+        }
+        return producers;
+    }
+
+    private @Nullable PartitionEntry findPartition(int scan, String region) {
+        return catalog.getSnapshot()
+                .find(PartitionEntry.KIND, new PartitionId(getScan(scan).table(), region).toString());
     }
 
     /** Returns whether {@code node} runs a scan when nothing has failed. */

@@ -1,13 +1,11 @@
 package org.australis.ingest.admission;
 
-import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.security.SiteAuthorizer;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.SourceMessage;
-import org.australis.protocol.source.Term;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +17,8 @@ public final class SourceAcceptor implements SessionHandler {
         @Nullable
         SourceGateway findGateway(PartitionId id);
 
-        @Nullable
-        PartitionEntry findEntry(PartitionId id);
+        /** Returns the status that directs a source to the members, or null if the partition is unknown. */
+        MemberMessage.@Nullable Status findRedirection(PartitionId id);
     }
 
     private final Directory directory;
@@ -45,9 +43,9 @@ public final class SourceAcceptor implements SessionHandler {
                     "the first message of source '" + session.getPeerName() + "' is not a hello");
         }
         if (gateway == null || !gateway.equals(directory.findGateway(id))) {
-            PartitionEntry entry = directory.findEntry(id);
-            if (entry != null) {
-                session.send(new MemberMessage.Status(entry.epoch(), entry.members(), Term.NONE, Term.NONE)::write);
+            MemberMessage.Status status = directory.findRedirection(id);
+            if (status != null) {
+                session.send(status::write);
             }
             session.close();
             return;

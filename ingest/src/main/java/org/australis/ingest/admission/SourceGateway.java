@@ -156,7 +156,7 @@ public final class SourceGateway {
     /** Makes a live segment readable ahead of the log, unless the primary will refuse it as far as this member can tell. */
     void handleCopy(Session session, SourceMessage.Segment message) {
         BitSet streams = findStreams(message);
-        if (streams == null || !member.isMember() || message.originNanos() == SourceMessage.NO_ORIGIN) {
+        if (streams == null || !member.acceptsOffers() || message.originNanos() == SourceMessage.NO_ORIGIN) {
             return;
         }
         member.recordSourceActivity(streams);
@@ -269,7 +269,7 @@ public final class SourceGateway {
         Primary primary = member.getPrimary();
         return new MemberMessage.Status(
                 member.getEntry().epoch(),
-                member.getEntry().members(),
+                member.listReceivers(),
                 primary == null ? Term.NONE : primary.getTerm(),
                 followedTerm);
     }

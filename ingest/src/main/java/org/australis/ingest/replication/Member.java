@@ -2,6 +2,7 @@ package org.australis.ingest.replication;
 
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -80,6 +81,22 @@ public final class Member {
         return replica.isMember();
     }
 
+    /** Returns whether this node is one of {@link PartitionEntry#standbys}, and has the disk space for that. */
+    public boolean isStandby() {
+        return getEntry().listActiveStandbys(replica.catalog.getSnapshot()).contains(replica.endpoint.name())
+                && replica.getDiskSpace() == DiskSpace.AMPLE;
+    }
+
+    /** Returns whether this node stores live segments that its log lacks. */
+    public boolean acceptsOffers() {
+        return isMember() || isStandby();
+    }
+
+    /** See {@link PartitionEntry#listReceivers}. */
+    public List<String> listReceivers() {
+        return getEntry().listReceivers(replica.catalog.getSnapshot());
+    }
+
     public @Nullable Primary getPrimary() {
         return primary;
     }
@@ -119,7 +136,7 @@ public final class Member {
 
     /** Returns whether scans should read from this node. They should not if only other members have disk space. */
     public boolean isReadable() {
-        return isMember() && (!replica.isDiskFull() || findFirstUsableMember() == null);
+        return isMember() ? !replica.isDiskFull() || findFirstUsableMember() == null : isStandby();
     }
 
     public void setRetentionStart(long time) {
@@ -145,7 +162,7 @@ public final class Member {
 
     /** Makes a live segment readable here, without logging it. {@code decodedRows} are its rows if the caller has them. */
     public void storeOffer(EncodedEntry entry, @Nullable Batch decodedRows, long originNanos) {
-        if (isMember() && replica.getDiskSpace() == DiskSpace.AMPLE) {
+        if (acceptsOffers() && replica.getDiskSpace() == DiskSpace.AMPLE) {
             replica.store.offer(entry, decodedRows, originNanos);
         }
     }

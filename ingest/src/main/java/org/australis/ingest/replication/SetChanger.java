@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -54,7 +55,8 @@ final class SetChanger {
         homeMonitor.poll(() -> createPlanner().listCandidates(entry.id().region(), false));
         if (!entry.predecessors().isEmpty()) {
             if (historyComplete && isIdle()) {
-                submitEntry(new PartitionEntry(entry.id(), entry.epoch(), entry.members()));
+                submitEntry(
+                        new PartitionEntry(entry.id(), entry.epoch(), entry.members()).withStandbys(entry.standbys()));
             } else if (homeMonitor.hasReturned() && now >= nextRepairNanos && isIdle()) {
                 // Copying the history can take hours, and a split meanwhile would leave the sources without a member.
                 nextRepairNanos = now + replica.timeouts.getRepairNanos();
@@ -112,7 +114,7 @@ final class SetChanger {
         nodes.removeAll(excludedNodes);
         runExclusively(replica.probeCandidates(nodes), statuses -> {
             if (entry.equals(replica.getEntry())) {
-                submitChange(planner, listAvailableNodes(nodes, statuses));
+                submitChange(planner, listAvailableNodes(nodes, statuses), statuses.keySet());
             }
         });
     }
@@ -136,7 +138,7 @@ final class SetChanger {
         closed = true;
     }
 
-    private void submitChange(ReplicaSetPlanner planner, List<String> available) {
+    private void submitChange(ReplicaSetPlanner planner, List<String> available, Set<String> answeringNodes) {
         PartitionEntry entry = replica.getEntry();
         long now = replica.endpoint.monotonicNanos();
         List<String> members = planner.selectMembers(entry.id().region(), available);
@@ -148,9 +150,22 @@ final class SetChanger {
         } else if (!entry.members().containsAll(members) || !available.containsAll(entry.members())) {
             if (!wasIsolated && !recoveryDelay.isDelayed(now)) {
                 LOG.info("Proposing members {} instead of {} for {}", members, entry.members(), entry.id());
-                submitEntry(entry.createSuccessor(members));
+                submitEntry(entry.createSuccessor(members).withStandbys(selectStandbys(members, answeringNodes)));
             }
         }
+    }
+
+    /** A home member that answers is evicted for its disk or for a drain, so it is no standby. */
+    private List<String> selectStandbys(List<String> nextMembers, Set<String> answeringNodes) {
+        PartitionEntry entry = replica.getEntry();
+        if (nextMembers.stream().anyMatch(replica::isInHomeRegion)) {
+            return List.of();
+        }
+        return Stream.concat(
+                        entry.standbys().stream(),
+                        entry.members().stream()
+                                .filter(node -> replica.isInHomeRegion(node) && !answeringNodes.contains(node)))
+                .toList();
     }
 
     private void submitEntry(PartitionEntry nextEntry) {

@@ -179,7 +179,8 @@ public final class AdminService {
             Map<String, List<String>> membersByRegion = new TreeMap<>();
             snapshot.list(PartitionEntry.KIND).stream()
                     .filter(partition -> partition.id().table().equals(name))
-                    .forEach(partition -> membersByRegion.put(partition.id().region(), partition.members()));
+                    .forEach(partition ->
+                            membersByRegion.put(partition.id().region(), partition.listReceivers(snapshot)));
             return new TableDescription(
                     table.definition(),
                     table.streams().stream()
