@@ -12,9 +12,18 @@ directories. Input never fills the part of a hole that it does not cover. A `--f
 **Costs and limits.** Without a spool, two syncs per boundary that has rows. On a shared machine, a file of 3 million rows took 3.5
 to 3.6 s in three runs, and 3.2 to 3.5 s in three later runs of the previous release. Standard input took 2.9 to 3.1 s with both.
 
-**Still open.** A source without these files sees the same cluster whether the span was lost or had no input. A fix needs the
-operator to declare the restore to the cluster.
+**A machine without these files.** The cluster now [detects a restore](N138-restored-pause.md) and gives each stream a `restore_time`. If `ingest` finds no boundary
+of its own, or one before the committed rows, it declares nothing empty before that time, also in later runs. Real gaps there need `PAUSE` and `RESUME`.
+
+**Open, and no fix is possible.**
+
+- A restore that leaves no evidence, as in N138. A source without files then sees the same cluster whether the span was lost or had no input.
+- Lost rows that were dated after the time of the restore. Nothing bounds their span, so every later gap would have to stay open for good.
+- A program that sends a segment from `committed_frontier` without the lost rows. Its request has the same bytes as that of a program whose input has no rows there,
+  which must be accepted.
 
 **Tests.** `RestoredClusterTest.aRunningAgentFillsTheHoleFromItsFile`,
 `RestoredClusterTest.resumeFillsTheEndOfAHoleThatARunWithAnotherSpoolHasLeft`,
-`RestoredClusterTest.aMachineWithoutStoredBoundariesLeavesTheLostSpanOpen`, which is expected to fail.
+`RestoredClusterTest.aMachineWithoutStoredBoundariesLeavesTheLostSpanOpen`,
+`RestoredClusterTest.laterRunsOfAMachineWithoutStoredBoundariesLeaveGapsOpenUntilAPause`. Expected to fail:
+`RestoredClusterTest.aProgramThatResumesAtTheCommittedFrontierLeavesTheLostSpanOpen`.

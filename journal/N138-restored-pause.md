@@ -8,8 +8,17 @@ Status: open
 **Cause.** The restore loses the later `RESUME`. The paused stream follows the first site that is sent again, and that output is
 stable.
 
-**Why it is open.** The restored nodes are equal to ones that never got the `RESUME`, whose queries must not wait for the site. So
-no change of the nodes was tried; a fix needs a restore command that tells them. The procedure in `docs/cli.md` now repeats the
-lost statements before any input, which keeps every row.
+**Fix.** A node detects copied files by an inode number and a creation time (`CopyDetector`), and a rolled-back disk by the commit index in its boot
+memory (`CommitMemory`). A member that takes over from such a copy, with no current disk among the holders, logs a `Restore` entry. Paused
+streams then stay where they are until `PAUSE` or `RESUME` is repeated, and `status` says so.
 
-**Tests.** `RestoredPauseTest` has the procedure, and the other order as an expected failure.
+**Rejected.** Resuming the streams would admit the rows of a site that was paused for bad data.
+
+**Cost.** `AICP` 2, and one write to the boot memory per partition and second. After all members are copied to new disks at once, a pause must be repeated
+although nothing is lost.
+
+**Open, and no fix is possible.** Volume snapshots that are restored with a reboot leave every disk and memory exactly as a power loss at the time of the snapshot
+would. So does a backup of an earlier release, which has no identity file, and an in-place restore that keeps that file. After a power loss, queries must not wait for a
+paused site, so any rule fails in one of the two histories. The operator can declare such a restore with a file in `restores/`.
+
+**Tests.** `RestoredPauseTest` and `CopyDetectorTest`. `RestoredPauseTest.rowsCanBeSentAgainAfterThoseOfAnotherStream` is the undeclared case, and is expected to fail.

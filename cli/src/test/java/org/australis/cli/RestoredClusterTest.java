@@ -198,7 +198,6 @@ class RestoredClusterTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
     void aMachineWithoutStoredBoundariesLeavesTheLostSpanOpen() throws Exception {
         createTable("elsewhere", 1);
         ingestRow("elsewhere", "1,1,10", 2);
@@ -207,6 +206,38 @@ class RestoredClusterTest extends SingleNodeFixture {
         restartNode(this::restoreCopy);
         Directories.deleteRecursively(directory.resolve("boundaries"));
         assertThat(ingestRow("elsewhere", "6,1,60", 7)).contains("lacks");
+        ingestRow("elsewhere", "2,1,30", 6);
+        assertThat(readRecordUntil("elsewhere", 7)).isEqualTo("1,11,10 1,11,30 1,11,60");
+    }
+
+    @Test
+    void laterRunsOfAMachineWithoutStoredBoundariesLeaveGapsOpenUntilAPause() throws Exception {
+        createTable("moved", 1);
+        ingestRow("moved", "1,1,10", 2);
+        restartNode(this::saveCopy);
+        restartNode(this::restoreCopy);
+        Directories.deleteRecursively(directory.resolve("boundaries"));
+        ingestRow("moved", "2,1,20", 3);
+        assertThat(ingestRow("moved", "4,1,40", 5)).contains("lacks [" + formatTime(3) + ", " + formatTime(4) + ")");
+
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO moved PAUSE; ALTER STREAM '1' INTO moved RESUME")
+                .assertSuccess();
+        assertThat(ingestRow("moved", "6,1,60", 7)).doesNotContain("lacks");
+        assertThat(readRecordUntil("moved", 7)).isEqualTo("1,11,10 1,11,20 1,11,40 1,11,60");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
+    void aProgramThatResumesAtTheCommittedFrontierLeavesTheLostSpanOpen() throws Exception {
+        createTable("program", 1);
+        ingestRow("program", "1,1,10", 2);
+        restartNode(this::saveCopy);
+        ingestRow("program", "2,1,30", 5);
+        restartNode(this::restoreCopy);
+        try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r01")) {
+            sendBoundary(client.openSource("program").openStream("1", Instant.parse(formatTime(2))), 7);
+        }
+        runCommand("ingest", "program", writeFile("2,1,30")).assertSuccess();
     }
 
     @Test

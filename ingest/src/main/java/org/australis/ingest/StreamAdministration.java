@@ -172,6 +172,7 @@ public final class StreamAdministration {
                                     0,
                                     endpoint.environment().clock().wallNanos(),
                                     Timestamps.BEGINNING,
+                                    Timestamps.BEGINNING,
                                     Timestamps.BEGINNING)))
                     .toList();
         });

@@ -89,6 +89,7 @@ public final class ProcessEnvironment implements AutoCloseable {
         var identity =
                 new TcpTransport.Identity(nodeName, config.getNode(nodeName).region(), true, tls);
         DirectoryLock lock = DirectoryLock.acquire(dataDirectory);
+        CopyDetector.recordCopy(dataDirectory);
         return new ProcessEnvironment(
                 config,
                 identity,

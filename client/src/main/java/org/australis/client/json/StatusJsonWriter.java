@@ -65,6 +65,7 @@ public final class StatusJsonWriter {
         generator.writeBooleanField("source_connected", stream.sourceConnected());
         JsonFields.writeTimestamp(generator, "committed_frontier", stream.committedFrontier());
         JsonFields.writeTimestamp(generator, "live_frontier", stream.liveFrontier());
+        JsonFields.writeTimestamp(generator, "restore_time", stream.restoreTime());
         writeSpans("abandoned_spans", stream.abandonedSpans());
         writeSpans("holes", stream.listHoles());
         generator.writeEndObject();

@@ -13,11 +13,13 @@ import org.australis.core.time.Timestamps;
  * @param presentSpans the committed spans and those of spooled segments
  * @param abandonedSpans the spans in which the record can have no row, apart from those of spooled segments
  * @param emptySpans the spans that an earlier run has sent without rows
+ * @param sentEnd a time after every span that any source has sent. It is after {@code boundary} if a restore has lost
+ *     spans that this machine does not know.
  */
-record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, SpanSet emptySpans) {
-    /** Returns the spans before {@link #boundary} that only the input can supply. */
+record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, SpanSet emptySpans, long sentEnd) {
+    /** Returns the spans before {@link #sentEnd} that only the input can supply. */
     List<Span> listMissingSpans() {
-        return presentSpans.findGaps(Timestamps.BEGINNING, boundary);
+        return presentSpans.findGaps(Timestamps.BEGINNING, sentEnd);
     }
 
     boolean isPresent(long time) {

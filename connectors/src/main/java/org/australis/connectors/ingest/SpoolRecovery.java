@@ -50,6 +50,7 @@ final class SpoolRecovery implements AutoCloseable {
     private final StreamLocks locks;
     private final LegacySpans legacySpans;
     private final boolean hasLegacyInput;
+    private final RestoredStreams restoredStreams;
     /** By directory name, and so oldest first. */
     private final Map<String, RecoveredSpool> openSpools = new TreeMap<>();
     /** The spools that are closed for the runs of other streams, while this run has yet to take held rows from them. */
@@ -95,6 +96,7 @@ final class SpoolRecovery implements AutoCloseable {
         legacySpans.loadEnds();
         hasLegacyInput = hasLegacySpool || !legacySpans.isEmpty();
         locks = new StreamLocks(stateFiles, messages);
+        restoredStreams = new RestoredStreams(stateFiles);
     }
 
     /** Returns null unless an earlier release has run on this machine. It is complete for the acquired streams. */
@@ -162,11 +164,13 @@ final class SpoolRecovery implements AutoCloseable {
         status.abandonedSpans().forEach(span -> abandonedSpans.add(span.from(), span.to()));
         // A recovered segment stores its own abandoned rows.
         pendingSpans.getOrDefault(stream, List.of()).forEach(span -> abandonedSpans.remove(span.from(), span.to()));
+        long boundary = Math.max(status.findLastBoundary(), findSentBoundary(stream));
         return new ResumePoint(
-                Math.max(status.findLastBoundary(), findSentBoundary(stream)),
+                boundary,
                 presentSpans,
                 abandonedSpans,
-                history.collectEmptySpans());
+                history.collectEmptySpans(),
+                Math.max(boundary, restoredStreams.findLossEnd(status, findSentBoundary(stream))));
     }
 
     /** Returns whether input whose first row is at {@code firstRowTime} continues that of the latest recovered run. */

@@ -25,7 +25,7 @@ final class StreamCursor {
     StreamCursor(StreamDescription stream, ResumePoint resumePoint, boolean skipsPresentSpans) {
         this.stream = stream;
         this.resumePoint = resumePoint;
-        boundary = resumePoint.boundary();
+        boundary = resumePoint.sentEnd();
         resumePoint.listMissingSpans().forEach(span -> missingSpans.add(span.from(), span.to()));
         if (skipsPresentSpans) {
             resumePoint.presentSpans().toList().forEach(span -> excludedSpans.add(span.from(), span.to()));

@@ -54,7 +54,7 @@ class SegmentCutterTest {
         presentSpans.add(Timestamps.BEGINNING, committedFrontier);
         cutter.addStream(
                 new StreamDescription(name, "", region, 0),
-                new ResumePoint(committedFrontier, presentSpans, new SpanSet(), new SpanSet()));
+                new ResumePoint(committedFrontier, presentSpans, new SpanSet(), new SpanSet(), committedFrontier));
     }
 
     private List<String> cutRows(long to, long[] times, int... streams) {

@@ -13,7 +13,8 @@ public final class FileFormats {
     /** In version 2, the record of an entry begins with its log index. */
     public static final FileFormat INGEST_LOG = new FileFormat("AILG", 2, 1);
 
-    public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 1);
+    /** Version 2 ends with the restore time of each stream, if any has one. */
+    public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 2, 1);
 
     /** Version 2 has the end of the trimmed entries. */
     public static final FileFormat INGEST_MEMBERSHIP = new FileFormat("AIMB", 2, 1);

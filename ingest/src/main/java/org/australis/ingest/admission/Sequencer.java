@@ -1,6 +1,5 @@
 package org.australis.ingest.admission;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.australis.core.AustralisException;
@@ -95,9 +94,7 @@ public final class Sequencer {
             StreamProgress stream = member.getStore().getLogged().getStream(index);
             if (stream.getState() == StreamState.PAUSED) {
                 // A deposed primary may have missed a RESUME. It cannot commit this entry, so its refusal never holds.
-                BitSet pausedStream = new BitSet();
-                pausedStream.set(index);
-                primary.append(new LogEntry.PauseChange(pausedStream, true));
+                primary.append(new LogEntry.TermStart(primary.getTerm()));
                 return createError(AustralisException.Code.CONFLICT, segment, stream, "the stream is paused");
             }
             extendsPrefix |= stream.getCoverage().getFrontier() == gap.from();

@@ -18,7 +18,8 @@ public sealed interface LogEntry {
         SEGMENT,
         STREAM_CREATION,
         PAUSE_CHANGE,
-        FENCE
+        FENCE,
+        RESTORE
     }
 
     void write(WireWriter writer);
@@ -30,6 +31,7 @@ public sealed interface LogEntry {
             case STREAM_CREATION -> new StreamCreation(reader.readList(StreamCreation::readStream));
             case PAUSE_CHANGE -> new PauseChange(StreamSets.read(reader), reader.readBoolean());
             case FENCE -> new Fence(reader.readVarLong());
+            case RESTORE -> new Restore(reader.readLong());
         };
     }
 
@@ -152,6 +154,15 @@ public sealed interface LogEntry {
             writer.writeEnum(Type.PAUSE_CHANGE);
             StreamSets.write(writer, streams);
             writer.writeBoolean(paused);
+        }
+    }
+
+    /** The earlier entries are from a backup, so segments and statements before the wall clock {@code time} may be lost. */
+    record Restore(long time) implements LogEntry {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.RESTORE);
+            writer.writeLong(time);
         }
     }
 

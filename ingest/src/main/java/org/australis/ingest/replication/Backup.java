@@ -90,6 +90,7 @@ final class Backup {
         if (isEstablished()) {
             // The primary has seen no other process of this node in its term, so this process has counted.
             replica.markTrusted();
+            replica.clearRestored();
         }
     }
 

@@ -136,8 +136,19 @@ final class Election {
     private void finishSealing(Term term, Map<String, Probes.Status> statuses) {
         if (statuses.values().stream().noneMatch(status -> status.promisedTerm().isAfter(term))
                 && TakeoverRule.isLogComplete(replica.getEntry(), self, statuses)) {
+            if (statuses.values().stream().anyMatch(this::hasCurrentDisk)) {
+                replica.clearRestored();
+            }
             replica.owner.startTerm(term);
         }
+    }
+
+    /** A holder that lacks committed entries has an empty disk or was evicted. */
+    private boolean hasCurrentDisk(Probes.Status status) {
+        return !status.restored()
+                && !status.damaged()
+                && status.lastPosition().index()
+                        >= Math.max(1, replica.store.getCommitted().getLastIndex());
     }
 
     /** Prefers members to evicted holders, then free disk space, then the home region, then the longest log. */

@@ -210,6 +210,7 @@ public final class Member {
     /** Runs the timeouts. Call it once per heartbeat interval. */
     public void poll() {
         replica.measureDiskSpace();
+        replica.recordCommitIndex();
         replica.syncMonitor.updateLag(peers.findMinSyncNanos(), replica.endpoint.monotonicNanos());
         if (replica.syncMonitor.isOutdated(peers.findMaxLagNanos(), replica.endpoint.monotonicNanos())) {
             replica.flush(() -> {});
@@ -448,6 +449,7 @@ public final class Member {
         public void commit(long index) {
             if (index > replica.store.getCommitted().getLastIndex()) {
                 replica.store.commit(index);
+                replica.recordCommitIndex();
                 listener.onCommit();
             }
         }

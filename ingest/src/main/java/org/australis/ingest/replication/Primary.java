@@ -40,6 +40,12 @@ public final class Primary {
         boolean firstTermOfEpoch =
                 replica.store.getLogged().getLastPosition().term().epoch() < term.epoch();
         append(new LogEntry.TermStart(term));
+        if (replica.isRestored()) {
+            LOG.warn(
+                    "Partition {} continues from a restored copy. Its paused streams wait for PAUSE or RESUME",
+                    replica.getEntry().id());
+            append(new LogEntry.Restore(replica.endpoint.environment().clock().wallNanos()));
+        }
         List<PartitionEntry.ReplicaSet> predecessors = replica.getEntry().predecessors();
         for (String member : replica.getEntry().members()) {
             if (!member.equals(replica.endpoint.name())) {
@@ -141,6 +147,7 @@ public final class Primary {
                 || index <= replica.store.getCommitted().getLastIndex()) {
             return;
         }
+        replica.clearRestored();
         replica.owner.commit(index);
         backups.forEach(BackupLink::announceCommit);
         while (!commitWaiters.isEmpty() && commitWaiters.getFirst().index() <= index) {

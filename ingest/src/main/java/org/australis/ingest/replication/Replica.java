@@ -1,6 +1,7 @@
 package org.australis.ingest.replication;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.storage.RestoreMarkers;
 import org.australis.core.storage.SnapshotFile;
 import org.australis.core.wire.Json;
 import org.australis.ingest.PartitionView;
@@ -28,18 +30,29 @@ import org.jspecify.annotations.Nullable;
 /** The state that the roles of one copy share, and the durable part of it. */
 final class Replica {
     private static final FileFormat FORMAT = FileFormats.INGEST_MEMBERSHIP;
+    private static final RestoreState NO_RESTORE = new RestoreState(List.of(), false);
 
     /**
      * The content of the membership file.
      *
      * @param confirmationNeeded the copy has lost committed entries, so it may also have lost a seal
      * @param trimmedEndIndex the retention has passed the entries before it; null until a holder has trimmed
+     * @param restoreState null until the copy has seen a restore
      */
     record Membership(
             PartitionEntry entry,
             Term promisedTerm,
             boolean confirmationNeeded,
-            @Nullable Long trimmedEndIndex) {}
+            @Nullable Long trimmedEndIndex,
+            @Nullable RestoreState restoreState) {}
+
+    /**
+     * What a copy knows about restores of its disk.
+     *
+     * @param markers the {@link RestoreMarkers} at its last opening
+     * @param restored whether it is from a backup, and no other copy has shown since that the partition has lost nothing
+     */
+    record RestoreState(List<String> markers, boolean restored) {}
 
     /** What the roles ask of their owner. */
     interface Owner {
@@ -68,6 +81,7 @@ final class Replica {
 
     private final EpochGuard epochGuard;
     private final SnapshotFile file;
+    private final CommitMemory commitMemory;
     private Membership membership;
     private DiskSpace diskSpace = DiskSpace.AMPLE;
     private boolean trusted;
@@ -101,9 +115,15 @@ final class Replica {
                 file, damage -> RecordFile.quarantineFile(endpoint.storage(), path, damage));
         LogPosition last = store.getLogged().getLastPosition();
         membership = stored == null
-                ? new Membership(entry, last.term(), last.index() > 0, null)
+                ? new Membership(entry, last.term(), last.index() > 0, null, null)
                 : Json.decode(stored, Membership.class);
         setEntry(entry.supersedes(membership.entry()) ? entry : membership.entry());
+
+        commitMemory = new CommitMemory(endpoint.environment(), entry.id(), directory);
+        List<String> markers = RestoreMarkers.listMarkers(endpoint.storage());
+        boolean isNewRestore =
+                !getRestoreState().markers().containsAll(markers) || last.index() < commitMemory.getIndex();
+        setRestoreState(new RestoreState(markers, isRestored() || (isNewRestore && last.index() > 0)));
     }
 
     PartitionEntry getEntry() {
@@ -113,7 +133,11 @@ final class Replica {
     void setEntry(PartitionEntry entry) {
         epochGuard.recordEpoch(entry);
         membership = new Membership(
-                entry, membership.promisedTerm(), membership.confirmationNeeded(), membership.trimmedEndIndex());
+                entry,
+                membership.promisedTerm(),
+                membership.confirmationNeeded(),
+                membership.trimmedEndIndex(),
+                membership.restoreState());
     }
 
     Term getPromisedTerm() {
@@ -121,8 +145,12 @@ final class Replica {
     }
 
     void setPromisedTerm(Term term) {
-        membership =
-                new Membership(membership.entry(), term, membership.confirmationNeeded(), membership.trimmedEndIndex());
+        membership = new Membership(
+                membership.entry(),
+                term,
+                membership.confirmationNeeded(),
+                membership.trimmedEndIndex(),
+                membership.restoreState());
     }
 
     boolean isConfirmationNeeded() {
@@ -144,8 +172,12 @@ final class Replica {
     }
 
     void setConfirmationNeeded(boolean needed) {
-        membership =
-                new Membership(membership.entry(), membership.promisedTerm(), needed, membership.trimmedEndIndex());
+        membership = new Membership(
+                membership.entry(),
+                membership.promisedTerm(),
+                needed,
+                membership.trimmedEndIndex(),
+                membership.restoreState());
     }
 
     /** Returns the index before which a missing entry is known to be trimmed, and not lost. */
@@ -156,8 +188,46 @@ final class Replica {
     void raiseTrimmedEndIndex(long index) {
         if (index > getTrimmedEndIndex()) {
             membership = new Membership(
-                    membership.entry(), membership.promisedTerm(), membership.confirmationNeeded(), index);
+                    membership.entry(),
+                    membership.promisedTerm(),
+                    membership.confirmationNeeded(),
+                    index,
+                    membership.restoreState());
             file.write(Json.encode(membership), () -> {});
+        }
+    }
+
+    /** See {@link RestoreState#restored}. */
+    boolean isRestored() {
+        return getRestoreState().restored();
+    }
+
+    /** Call it once the log is known to hold every committed entry, or a committed {@code LogEntry.Restore}. */
+    void clearRestored() {
+        setRestoreState(new RestoreState(getRestoreState().markers(), false));
+    }
+
+    private RestoreState getRestoreState() {
+        return Objects.requireNonNullElse(membership.restoreState(), NO_RESTORE);
+    }
+
+    private void setRestoreState(RestoreState state) {
+        if (!state.equals(getRestoreState())) {
+            membership = new Membership(
+                    membership.entry(),
+                    membership.promisedTerm(),
+                    membership.confirmationNeeded(),
+                    membership.trimmedEndIndex(),
+                    state);
+            file.write(Json.encode(membership), () -> {});
+        }
+    }
+
+    /** Updates the boot memory, unless it is the evidence of a restore. */
+    void recordCommitIndex() {
+        if (!isRestored()) {
+            commitMemory.recordIndex(
+                    Math.min(store.getCommitted().getLastIndex(), store.getLog().getSyncedIndex()));
         }
     }
 
@@ -235,6 +305,7 @@ final class Replica {
                 endpoint.monotonicNanos() < overrideExpiryNanos ? overriddenEpoch : 0,
                 isEligible(),
                 !store.getUnrepairedFiles().isEmpty(),
+                isRestored(),
                 hasPrimary,
                 hasDemand(),
                 isDiskFull(),

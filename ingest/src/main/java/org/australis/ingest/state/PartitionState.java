@@ -45,6 +45,9 @@ public final class PartitionState {
         reader.readList(StreamProgress::read).forEach(state::addStream);
         state.fences.addAll(
                 reader.readList(source -> new Fence(source.readVarLong(), source.readLong(), StreamSets.read(source))));
+        if (reader.remaining() > 0) {
+            state.streams.forEach(stream -> stream.setRestoreTime(reader.readLong()));
+        }
         return state;
     }
 
@@ -59,6 +62,9 @@ public final class PartitionState {
             target.writeLong(fence.time());
             StreamSets.write(target, fence.closedStreams());
         });
+        if (streams.stream().anyMatch(StreamProgress::isRestored)) {
+            streams.forEach(stream -> writer.writeLong(stream.getRestoreTime()));
+        }
         return writer.toByteArray();
     }
 
@@ -140,6 +146,7 @@ public final class PartitionState {
                 creation.streams().forEach(definition -> addStream(new StreamProgress(definition)));
             case LogEntry.PauseChange change ->
                 change.streams().stream().forEach(index -> streams.get(index).setPaused(change.paused()));
+            case LogEntry.Restore restore -> streams.forEach(stream -> stream.setRestoreTime(restore.time()));
             case LogEntry.Fence fence ->
                 fences.add(new Fence(fence.membershipVersion(), computeFenceTime(), findStreams(StreamState.CLOSED)));
         }

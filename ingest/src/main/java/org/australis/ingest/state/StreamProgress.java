@@ -16,6 +16,7 @@ public final class StreamProgress {
     private final Coverage coverage;
     private final SpanSet abandonedSpans = new SpanSet();
     private boolean paused;
+    private long restoreTime = Timestamps.BEGINNING;
     private long firstRowTime = Timestamps.END;
     private long rowsEnd = Timestamps.BEGINNING;
 
@@ -74,15 +75,38 @@ public final class StreamProgress {
         return paused ? StreamState.PAUSED : StreamState.ACTIVE;
     }
 
+    /** Returns whether the stream is paused, or was when it was closed. */
+    public boolean wasPausedLast() {
+        return paused;
+    }
+
+    /** Returns the time of the last {@link LogEntry.Restore}, or BEGINNING if there is none or a pause has followed it. */
+    public long getRestoreTime() {
+        return restoreTime;
+    }
+
+    /** Returns whether the log may have lost spans of the stream, or the end of its pause. */
+    public boolean isRestored() {
+        return restoreTime != Timestamps.BEGINNING;
+    }
+
+    void setRestoreTime(long time) {
+        restoreTime = time;
+    }
+
     void setPaused(boolean paused) {
         this.paused = paused;
+        if (paused) {
+            restoreTime = Timestamps.BEGINNING;
+        }
     }
 
     void addSegment(LogEntry.Segment segment) {
         coverage.add(segment.from(), segment.to());
         firstRowTime = Math.min(firstRowTime, segment.firstRowTime());
         rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
-        if (segment.abandoned()) {
+        // The first release did not mark the segments of a pause.
+        if (segment.abandoned() || (paused && segment.rowCount() == 0 && segment.to() != Timestamps.END)) {
             abandonedSpans.add(segment.from(), segment.to());
         }
     }

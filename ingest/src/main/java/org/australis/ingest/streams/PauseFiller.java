@@ -87,6 +87,15 @@ public final class PauseFiller {
                 rowsEnds);
     }
 
+    /** Returns the paused streams, except those whose {@code RESUME} a restore may have lost. */
+    static BitSet findFilledStreams(PartitionState state) {
+        BitSet streams = new BitSet();
+        state.findStreams(StreamState.PAUSED).stream()
+                .filter(index -> !state.getStream(index).isRestored())
+                .forEach(streams::set);
+        return streams;
+    }
+
     static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time, boolean abandoned) {
         for (StreamSpan gap : logged.findGaps(streams, Timestamps.BEGINNING, time)) {
             primary.append(LogEntry.Segment.createEmpty(gap.streams(), gap.from(), gap.to(), abandoned));
@@ -126,7 +135,7 @@ public final class PauseFiller {
 
     public void poll(Primary primary) {
         PartitionState logged = member.getStore().getLogged();
-        BitSet pausedStreams = logged.findStreams(StreamState.PAUSED);
+        BitSet pausedStreams = findFilledStreams(logged);
         if (pausedStreams.isEmpty()) {
             remoteBoundaries.clear();
             return;

@@ -69,7 +69,8 @@ public final class StreamCoordinator {
                     syncNanos,
                     clockTime,
                     getRefusedTime.applyAsLong(index),
-                    stream.getRowsEnd()));
+                    stream.getRowsEnd(),
+                    stream.getRestoreTime()));
         }
         return CompletableFuture.completedFuture(new StreamMethods.Description(
                 SiteTimes.computeLatest(store.getLogged(), clockTime),
@@ -190,7 +191,8 @@ public final class StreamCoordinator {
     private void changePause(Primary primary, BitSet streams, boolean paused) {
         PartitionState logged = store.getLogged();
 
-        streams.and(logged.findStreams(paused ? StreamState.ACTIVE : StreamState.PAUSED));
+        streams.andNot(logged.findStreams(StreamState.CLOSED));
+        streams.andNot(paused ? PauseFiller.findFilledStreams(logged) : logged.findStreams(StreamState.ACTIVE));
         if (paused) {
             abandonHoles(primary, logged, streams);
         }

@@ -31,6 +31,7 @@ final class BlockerDiagnosis {
     private final List<FragmentStatus> fragments;
     private final Set<String> reachableRegions;
     private final Map<PartitionId, List<StreamStatus>> streamsByPartition;
+    private final List<StreamStatus> restoredPausedStreams;
 
     BlockerDiagnosis(
             CatalogSnapshot snapshot,
@@ -44,6 +45,9 @@ final class BlockerDiagnosis {
                 .filter(NodeStatus::reachable)
                 .map(NodeStatus::region)
                 .collect(Collectors.toSet());
+        restoredPausedStreams = streams.stream()
+                .filter(stream -> stream.state().equals("paused") && stream.restoreTime() != Timestamps.BEGINNING)
+                .toList();
         streamsByPartition = streams.stream()
                 .filter(stream -> stream.state().equals("active"))
                 .collect(Collectors.groupingBy(stream -> new PartitionId(stream.table(), stream.region())));
@@ -69,6 +73,8 @@ final class BlockerDiagnosis {
                 liveFrontier);
         List<Blocker> blockers = new ArrayList<>(clocks.listBlockers(missing));
         for (MissingInput input : missing) {
+            Optional<Blocker> pauseBlocker = HoleDiagnosis.findPauseBlocker(input, restoredPausedStreams);
+            pauseBlocker.ifPresent(blockers::add);
             if (clocks.explainsInput(input)) {
                 continue;
             }
@@ -82,7 +88,7 @@ final class BlockerDiagnosis {
                             .isEmpty();
             if (isCausedBySource) {
                 blockers.addAll(sourceBlockers);
-            } else if (input.cause() != MissingInput.Cause.PAUSED) {
+            } else if (input.cause() != MissingInput.Cause.PAUSED && pauseBlocker.isEmpty()) {
                 blockers.add(producerBlocker
                         .or(() -> diagnoseSyncs(input, query))
                         .or(() -> diagnoseNodes(input, listReplicas(query, _ -> true)))

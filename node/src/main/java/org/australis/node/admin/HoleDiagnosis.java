@@ -22,8 +22,7 @@ final class HoleDiagnosis {
         List<StreamStatus> blockingStreams =
                 streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of()).stream()
                         .filter(stream -> !stream.laterSpans().isEmpty() && stream.holeIdleNanos() >= MIN_IDLE_NANOS)
-                        .filter(stream -> input.sites().isEmpty()
-                                || input.sites().contains(stream.site().isEmpty() ? stream.name() : stream.site()))
+                        .filter(stream -> matchesSite(input, stream))
                         .toList();
         return blockingStreams.stream().findFirst().map(first -> {
             long streamCount = blockingStreams.stream()
@@ -39,5 +38,24 @@ final class HoleDiagnosis {
                                     first.listHoles().getFirst())
                             + "; resend it with ingest --resume, or abandon it with PAUSE and RESUME");
         });
+    }
+
+    /** {@code pausedStreams} are those that were paused in a restored copy, and so do not advance. */
+    static Optional<Blocker> findPauseBlocker(MissingInput input, List<StreamStatus> pausedStreams) {
+        return pausedStreams.stream()
+                .filter(stream -> stream.table().equals(input.table())
+                        && stream.region().equals(input.region())
+                        && matchesSite(input, stream))
+                .findFirst()
+                .map(stream -> new Blocker(
+                        input,
+                        Blocker.Cause.HOLE,
+                        "stream '" + stream.name() + "' was paused in the restored copy; RESUME it to send its later"
+                                + " rows, or PAUSE it again"));
+    }
+
+    private static boolean matchesSite(MissingInput input, StreamStatus stream) {
+        return input.sites().isEmpty()
+                || input.sites().contains(stream.site().isEmpty() ? stream.name() : stream.site());
     }
 }

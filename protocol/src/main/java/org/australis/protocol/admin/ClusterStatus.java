@@ -57,6 +57,7 @@ public record ClusterStatus(
      * @param clockTime the wall clock of its ingest members
      * @param refusedTime the time of its last segment if that exceeded {@code max_clock_skew}, or else BEGINNING
      * @param rowsEnd the nanosecond after its latest committed row, or BEGINNING
+     * @param restoreTime when its partition was last restored from a backup, or BEGINNING if never or before its last pause
      */
     public record StreamStatus(
             String table,
@@ -73,7 +74,8 @@ public record ClusterStatus(
             long syncNanos,
             long clockTime,
             long refusedTime,
-            long rowsEnd) {
+            long rowsEnd,
+            long restoreTime) {
         /** Returns whether {@code time} is in a committed span and after every committed row. */
         public boolean isCommittedEmpty(long time) {
             return time >= rowsEnd
