@@ -12,8 +12,9 @@ lost with its `synced-*` file looked never synced.
 **Fix.** Fixed: a last record whose sectors were all written, or whose length has one flipped bit, is damage. An ingest copy with
 a checkpoint and no `synced-*` file is unrepaired. No fix is possible for the rest, because two histories leave the same bytes: a
 synced record of b29907f that is truncated or zeroed equals a torn one.
-A pause of b29907f is logged as ordinary empty segments, and its checkpoint has no trace of it; deriving it from
-`PauseChange` entries would work only until they are trimmed, and was not tried.
+A pause of b29907f is logged as ordinary empty segments, and its checkpoint has no trace of it. `PauseMigration` now derives
+it from the retained entries (`PauseMigrationTest`), which reads every chunk's index once at the upgrade. It runs only if b29907f wrote the oldest chunk. A trimmed pause
+leaves the same state as input without rows.
 
 **Test.** `RecordFileRecoveryTest.flippedBitInTheLastRecordOfTheFirstReleaseIsDamage`,
 `LostChunkTest.chunkThatIsLostWithItsRangeFileIsDamageToo`. Expected to fail:

@@ -128,6 +128,11 @@ public final class EntryLog {
         return contiguousChunk.getFirstIndex();
     }
 
+    /** Returns whether the first release has written the chunk at {@link #getContiguousStart}. */
+    public boolean beginsInFirstRelease() {
+        return loadChunk(getContiguousStart()).isFromFirstRelease();
+    }
+
     /** Returns a time after every row of the entries before {@link #getContiguousStart}. */
     public long getRetainedFrom() {
         return contiguousChunk.getPriorRowsEnd();

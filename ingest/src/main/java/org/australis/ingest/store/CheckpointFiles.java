@@ -19,6 +19,7 @@ final class CheckpointFiles {
     private final SnapshotFile file;
     private final SnapshotFile fallbackFile;
     private final PartitionState recoveredState;
+    private final boolean needsMigration;
     private long index;
     private long fallbackIndex;
     private long requestedFallbackIndex;
@@ -34,7 +35,10 @@ final class CheckpointFiles {
         PartitionState fallbackState = readState(
                 fallbackFile, logEndIndex, damage -> RecordFile.quarantineFile(storage, fallbackPath, damage));
         index = state.getLastIndex();
-        if (index > 0 && !SyncedRange.exists(storage, directory) && hasSyncMarker(storage, path)) {
+        needsMigration = index > 0 && readHeader(storage, path).getVersion() == 1;
+        if (index > 0
+                && !SyncedRange.exists(storage, directory)
+                && readHeader(storage, path).hasSyncMarker()) {
             // Only the first release wrote checkpoints without a range, and its files have no sync marker.
             UnrepairedFiles.addFile(
                     storage,
@@ -50,6 +54,11 @@ final class CheckpointFiles {
     /** Returns the later of the states that the files had when they were opened. The caller may change it. */
     PartitionState getRecoveredState() {
         return recoveredState;
+    }
+
+    /** Returns whether the recovered state precedes the {@link PauseMigration}. */
+    boolean needsMigration() {
+        return needsMigration;
     }
 
     /** Returns the index of the last durable checkpoint in the first file. */
@@ -85,10 +94,11 @@ final class CheckpointFiles {
         fallbackFile.close();
     }
 
-    private static boolean hasSyncMarker(Storage storage, String path) {
+    /** Returns the closed file. */
+    private static RecordFile readHeader(Storage storage, String path) {
         RecordFile source = RecordFile.open(storage, path, FileFormats.INGEST_CHECKPOINT);
         source.close();
-        return source.hasSyncMarker();
+        return source;
     }
 
     private static PartitionState readState(

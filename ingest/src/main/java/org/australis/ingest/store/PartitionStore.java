@@ -68,6 +68,9 @@ public final class PartitionStore {
         rows = new RowLog(environment, log);
         trimmedDigests = new TrimmedDigests(environment.storage(), directory + "/digests", log);
         try {
+            if (checkpoints.needsMigration()) {
+                PauseMigration.markAbandonedSpans(log, committed);
+            }
             logged = replayUncommittedEntries();
             offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
         } catch (AustralisException | UncheckedIOException exception) {
