@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
@@ -73,12 +76,28 @@ final class AbsenceTracker {
         return mergedInputs;
     }
 
-    /** Returns the first time in {@code (from, limit]} at which input that is no longer absent stops affecting output. */
-    long findExpiry(long from, long limit) {
+    /**
+     * Returns the first time in {@code (from, limit]} at which input that is no longer absent stops affecting output.
+     *
+     * @param missingSupplier returns the input that is missing at {@code from}. It is called only if something can expire before {@code limit}.
+     */
+    long findExpiry(long from, long limit, Supplier<List<MissingInput>> missingSupplier) {
+        if (findExpiryExcept(from, limit, Set.of()) == limit) {
+            return limit;
+        }
+        return findExpiryExcept(
+                from,
+                limit,
+                missingSupplier.get().stream()
+                        .map(entry -> entry.withSince(Timestamps.BEGINNING))
+                        .collect(Collectors.toSet()));
+    }
+
+    private long findExpiryExcept(long from, long limit, Set<MissingInput> continuingKeys) {
         long end = limit;
-        for (Absence absence : absences.values()) {
-            long expiry = Timestamps.add(absence.until, lookback);
-            if (expiry > from) {
+        for (Map.Entry<MissingInput, Absence> entry : absences.entrySet()) {
+            long expiry = Timestamps.add(entry.getValue().until, lookback);
+            if (expiry > from && !continuingKeys.contains(entry.getKey())) {
                 end = Math.min(end, expiry);
             }
         }

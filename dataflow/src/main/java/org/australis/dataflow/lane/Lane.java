@@ -208,7 +208,9 @@ public final class Lane {
                 cursor < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit,
                 program.stepRowCount());
         long to = rowLimit > stableFrontier || !absences.isEmpty()
-                ? input.findAbsenceChange(cursor, absences.findExpiry(cursor, rowLimit))
+                ? input.findAbsenceChange(
+                        cursor,
+                        absences.findExpiry(cursor, rowLimit, () -> input.read(cursor, cursor + 1, (_, _) -> {})))
                 : rowLimit;
         if (to <= stableFrontier || !program.lineageRole().tracksLineage()) {
             lineages.recordCompleteState();

@@ -72,6 +72,14 @@ class LaneTest {
         assertThat(runStep(new TickInput(true), SECOND, SECOND).missing()).containsExactly(SITE);
     }
 
+    @Test
+    void inputThatStaysAbsentDoesNotLimitAStepToTheLookback() {
+        runStep(new TickInput(true), SECOND, 0);
+
+        assertThat(runStep(new TickInput(true), 100 * SECOND, 0).to()).isEqualTo(100 * SECOND);
+        assertThat(runStep(new TickInput(false), 200 * SECOND, 0).to()).isEqualTo(101 * SECOND);
+    }
+
     private Bucket runStep(FragmentInput input, long limit, long stableFrontier) {
         Lane.Step step = lane.prepareStep(input, limit, stableFrontier);
         Bucket bucket = step.computeOutput(true).bucket();
