@@ -7,9 +7,10 @@ import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.random.ClusterFaults;
 import org.australis.simulation.random.FaultKind;
+import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 
-/** Runs episodes of overlapping faults. One copy of everything survives: an episode destroys data on one node at most, and ends with its repair. */
+/** Runs episodes of overlapping faults. An episode destroys data on one node at most, and ends with its repair. */
 final class FaultSchedule {
     private static final long REPAIR_NANOS = 30 * Timestamps.SECOND;
     private static final List<FaultKind> KINDS = Stream.concat(
@@ -35,13 +36,37 @@ final class FaultSchedule {
     }
 
     void runEpisodes() {
+        if (context.profile() == Profile.HISTORY_COPY) {
+            context.world().runFor(random.nextLong(40, 120) * Timestamps.SECOND);
+        }
         for (int remainingCount = random.nextInt(2, 6); remainingCount > 0; remainingCount--) {
             context.world().runFor(random.nextLong(15 * Timestamps.SECOND));
             operateNodes();
-            runEpisode();
+            if (context.profile() == Profile.HISTORY_COPY) {
+                copyFaults.runEpisode();
+            } else {
+                runEpisode();
+            }
+            if (context.profile() == Profile.LOST_REPLICAS && random.nextBoolean()) {
+                destroyReplicas();
+            }
         }
-        if (!hasLatentDamage && random.nextInt(3) == 0) {
-            copyFaults.runEpisode();
+    }
+
+    /** Deletes the fragments of all nodes, or flips a bit in each of their output files. */
+    private void destroyReplicas() {
+        boolean deletes = random.nextBoolean();
+        context.logEvent(deletes ? "deletion of all fragments" : "damage to all output files");
+        for (SimulatedProcess node : context.listNodes()) {
+            SimulatedDisk disk = node.getDisk();
+            if (deletes) {
+                node.getEnvironment().storage().delete("fragments");
+            } else {
+                disk.listFiles().stream()
+                        .filter(path -> path.startsWith("fragments/") && path.contains("/stable/"))
+                        .forEach(disk::corruptFile);
+            }
+            node.restart();
         }
     }
 

@@ -43,8 +43,11 @@ final class HistoryCopyFaults {
     }
 
     void runEpisode() {
+        world.runFor(5 * Timestamps.SECOND);
         waitForCopies();
-        List<PartitionEntry> partitions = context.cluster().getCatalog().list(PartitionEntry.KIND);
+        List<PartitionEntry> partitions = context.cluster().getCatalog().list(PartitionEntry.KIND).stream()
+                .filter(entry -> !listCompleteHolders(entry).isEmpty())
+                .toList();
         if (partitions.isEmpty()) {
             return;
         }

@@ -1,16 +1,28 @@
 package org.australis.simulation.lifecycle;
 
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.SimulatedCluster;
 import org.australis.simulation.membership.StatementRunner;
 import org.australis.simulation.random.RandomCapacities;
 import org.australis.simulation.random.RandomQueries;
 import org.australis.simulation.random.SeededSimulation;
 import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 
 /** One seed of {@code australis soak --lifecycle}: a {@link Workload} during a {@link FaultSchedule}. */
@@ -55,11 +67,38 @@ public final class LifecycleSimulation implements SeededSimulation {
         } catch (AssertionError | RuntimeException failure) {
             throw new AssertionError(
                     "seed " + world.getSeed() + ": " + failure.getMessage() + "\n"
-                            + context.statements().formatEvents() + "\nReproduce: australis soak " + world.getSeed()
+                            + context.statements().formatEvents() + "\n" + describeCluster(context)
+                            + "\nReproduce: australis soak " + world.getSeed()
                             + " 1 --lifecycle",
                     failure);
         }
         return context.statements().formatEvents();
+    }
+
+    /** Lists the final state of the partitions, versions and replicas, for the diagnosis of a failure. */
+    private static String describeCluster(RunContext context) {
+        CatalogSnapshot catalog = context.cluster().getCatalog();
+        StringJoiner lines = new StringJoiner("\n");
+        Stream.of(
+                        PartitionEntry.KIND,
+                        TrimLimitEntry.KIND,
+                        FailureEntry.KIND,
+                        DrainEntry.KIND,
+                        RecordEndEntry.KIND,
+                        ReplacementEntry.KIND)
+                .forEach(kind -> catalog.list(kind).forEach(entry -> lines.add(entry.toString())));
+        List<ClusterStatus.FragmentStatus> statuses = context.listNodes().stream()
+                .filter(SimulatedProcess::isRunning)
+                .flatMap(node -> context.cluster().getNode(node.getName()).listFragmentStatuses().stream())
+                .toList();
+        for (QueryEntry version : catalog.list(QueryEntry.KIND)) {
+            lines.add(version.name() + ", queryId=" + version.id() + ", " + version.span()
+                    + (version.dropped() ? ", dropped" : ""));
+            statuses.stream()
+                    .filter(status -> status.queryId() == version.id())
+                    .forEach(status -> lines.add("  " + version.name() + " " + status));
+        }
+        return lines.toString();
     }
 
     private RunContext startCluster() {
@@ -74,13 +113,14 @@ public final class LifecycleSimulation implements SeededSimulation {
         SimulatedCluster cluster = new SimulatedCluster(world, topology.createConfig());
         RunContext context = new RunContext(
                 world,
+                Profile.selectProfile(world.getSeed()),
                 topology,
                 cluster,
                 new StatementRunner(world, cluster),
                 random,
                 random.nextBoolean() ? 0 : SimulatedWorld.WALL_CLOCK_ORIGIN);
-        context.logEvent(
-                topology + ", " + world.getCapacities() + ", round trip " + Durations.formatDuration(roundTripNanos));
+        context.logEvent(context.profile() + ", " + topology + ", " + world.getCapacities() + ", round trip "
+                + Durations.formatDuration(roundTripNanos));
         return context;
     }
 }

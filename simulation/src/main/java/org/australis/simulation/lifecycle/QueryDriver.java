@@ -20,11 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class QueryDriver {
     private static final int MAX_REPLACEMENT_COUNT = 6;
     private static final long RETENTION_NANOS = 20 * Timestamps.SECOND;
-    private static final long RESUBSCRIBE_DELAY_NANOS = 10 * Timestamps.SECOND;
+    private static final long RESUBSCRIBE_DELAY_NANOS = 4 * Timestamps.SECOND;
 
     private final RunContext context;
     private final String name;
     private final DeliveredRecord record;
+    private final boolean mayInputExpire;
     private final List<Endpoint> endpoints;
     private final NavigableMap<Integer, QueryVersion> versionsByNumber = new TreeMap<>();
     private final List<RecordSubscriber> subscribers = new ArrayList<>();
@@ -38,7 +39,8 @@ final class QueryDriver {
     private boolean isPurged;
 
     /** Each of the {@code endpoints} runs one subscriber from the beginning. */
-    QueryDriver(RunContext context, String name, List<Endpoint> endpoints) {
+    QueryDriver(RunContext context, String name, List<Endpoint> endpoints, boolean mayInputExpire) {
+        this.mayInputExpire = mayInputExpire;
         this.context = context;
         this.name = name;
         this.endpoints = endpoints;
@@ -162,8 +164,11 @@ final class QueryDriver {
             subscribers.clear();
             RecordSubscriber reader = subscribe(endpoints.getFirst(), Timestamps.BEGINNING);
             context.waitUntil(reader::hasEnded, () -> "the last " + reader + " did not end");
-            long latestStart = mayExpire ? Math.max(start, context.getEventTime() - RETENTION_NANOS) : start;
+            long latestStart = mayExpire ? Math.max(start, computeExpiryTime()) : start;
             if (!isExpired(reader)
+                    && !(mayHaveGap()
+                            && (reader.findGapEnd() > reader.getFrontier()
+                                    || reader.getFailure().contains("failed at the end")))
                     && deliveredEnd > latestStart
                     && (reader.getStart() > latestStart || reader.getFrontier() < deliveredEnd)) {
                 throw record.createViolation("had delivered " + new Span(start, deliveredEnd) + ", but now begins at "
@@ -208,34 +213,72 @@ final class QueryDriver {
         return subscriber;
     }
 
+    /** The retention counts back from a version's frontier. If its streams are closed, that is its boundary, which can be a window ahead. */
+    private long computeExpiryTime() {
+        long maxBoundary = versionsByNumber.values().stream()
+                .mapToLong(version -> version.isConfirmed()
+                        ? version.boundary()
+                        : context.eventTimeOrigin()
+                                + version.requestTime()
+                                + QueryShape.WINDOW_SECONDS * Timestamps.SECOND)
+                .max()
+                .orElseThrow();
+        return Math.max(context.getEventTime(), maxBoundary) - RETENTION_NANOS;
+    }
+
     private boolean isExpired(RecordSubscriber subscriber) {
         return mayExpire
                 && subscriber.getFailure().endsWith("was requested")
-                && subscriber.getFrontier() < context.getEventTime() - RETENTION_NANOS;
+                && subscriber.getFrontier() < computeExpiryTime();
     }
 
-    /** Only a drop, the memory quota and the retention of the record may end a subscription. */
+    /** A version that is dropped before its boundary, or fails before it, leaves a gap. {@link #checkRecord} requires that nothing delivered is in it. */
+    private boolean hasReachedDrop(RecordSubscriber subscriber) {
+        String failure = subscriber.getFailure();
+        return isDropped()
+                && (failure.contains("was dropped")
+                        || (mayFail && failure.contains("has a gap"))
+                        || (failure.contains("stopped before")
+                                && subscriber.findGapEnd() > context.eventTimeOrigin() + dropRequestTime));
+    }
+
+    /** Trimmed input, the memory quota or a stream that is newer than a stopped version can prevent a recomputation. */
+    private boolean mayHaveGap() {
+        return context.profile() == Profile.LOST_REPLICAS
+                && (mayInputExpire || mayFail || isDropped() || replacementCount > 0);
+    }
+
+    /** Only a drop, the memory quota, the retention of the record and the loss of all replicas may end a subscription. */
     private void handleFailure(Endpoint endpoint, RecordSubscriber subscriber) {
         String failure = subscriber.getFailure();
         if (!failure.equals(lastFailure)) {
             context.logEvent(subscriber.toString());
             lastFailure = failure;
         }
-        // A version that fails before its end leaves a gap. checkRecord requires that nothing delivered is in it.
-        if (isPurged
-                || (isDropped() && (failure.contains("was dropped") || (mayFail && failure.contains("has a gap"))))) {
+        if (isPurged || hasReachedDrop(subscriber)) {
             subscribers.remove(subscriber);
-        } else if (isExpired(subscriber) || (mayFail && failure.contains("memory"))) {
-            long from = isExpired(subscriber) ? Timestamps.BEGINNING : subscriber.getFrontier();
-            context.world().schedule(RESUBSCRIBE_DELAY_NANOS, () -> {
-                subscribers.remove(subscriber);
-                subscribe(endpoint, from);
-            });
+        } else if (isExpired(subscriber)) {
+            scheduleResubscription(endpoint, subscriber, Timestamps.BEGINNING);
+        } else if (mayFail && failure.contains("memory")) {
+            scheduleResubscription(endpoint, subscriber, subscriber.getFrontier());
+        } else if (mayHaveGap() && subscriber.findGapEnd() > subscriber.getFrontier()) {
+            scheduleResubscription(endpoint, subscriber, subscriber.findGapEnd());
         } else {
             context.world()
                     .fail(new ViolationError(
-                            failure.contains("retained from") ? Violation.Severity.SAFETY : Violation.Severity.ERROR,
+                            subscriber.findGapEnd() > Timestamps.BEGINNING
+                                    ? Violation.Severity.SAFETY
+                                    : Violation.Severity.ERROR,
                             subscriber.toString()));
         }
+    }
+
+    private void scheduleResubscription(Endpoint endpoint, RecordSubscriber subscriber, long from) {
+        context.world().schedule(RESUBSCRIBE_DELAY_NANOS, () -> {
+            subscribers.remove(subscriber);
+            if (from != Timestamps.END) {
+                subscribe(endpoint, from);
+            }
+        });
     }
 }

@@ -2,6 +2,8 @@ package org.australis.simulation.lifecycle;
 
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.QuerySubscription;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One subscription. It checks the order of its events, and adds the stable ones to a {@link DeliveredRecord}. */
 final class RecordSubscriber implements QueryListener {
+    private static final Pattern GAP = Pattern.compile("has a gap.*(?:stopped before|retained from) ([^; ]+)");
+
     private final DeliveredRecord record;
     private final QuerySubscription subscription;
     private final Consumer<RecordSubscriber> failureListener;
@@ -50,6 +54,12 @@ final class RecordSubscriber implements QueryListener {
     /** Returns the error that has ended the subscription, or empty. */
     String getFailure() {
         return failure;
+    }
+
+    /** Returns the end of the gap that the failure names, or {@code Timestamps.BEGINNING}. */
+    long findGapEnd() {
+        Matcher matcher = GAP.matcher(failure);
+        return matcher.find() ? RunContext.parseFinalTimestamp(matcher.group(1)) : Timestamps.BEGINNING;
     }
 
     boolean hasEnded() {

@@ -23,6 +23,7 @@ import org.australis.testkit.SimulatedWorld;
  */
 record RunContext(
         SimulatedWorld world,
+        Profile profile,
         Topology topology,
         SimulatedCluster cluster,
         StatementRunner statements,

@@ -116,7 +116,7 @@ final class Workload {
     }
 
     private void auditTable(String table, long retentionNanos) {
-        QueryDriver audit = new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1));
+        QueryDriver audit = new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1), false);
         QueryShape.Selection all = new QueryShape.Selection(
                 table, IntStream.rangeClosed(1, STREAMS_PER_TABLE).boxed().toList());
         audit.createQuery(new QueryShape(QueryShape.Kind.FILTER, all, all), "earliest");
@@ -201,7 +201,11 @@ final class Workload {
 
     private void createQuery() {
         if (queries.size() < MAX_QUERY_COUNT) {
-            QueryDriver query = new QueryDriver(context, "query_" + queries.size(), subscriberEndpoints);
+            QueryDriver query = new QueryDriver(
+                    context,
+                    "query_" + queries.size(),
+                    subscriberEndpoints,
+                    retentionsByTable.containsValue(SHORT_RETENTION_NANOS));
             queries.add(query);
             query.createQuery(drawShape(), random.nextBoolean() ? "earliest" : "latest");
         }

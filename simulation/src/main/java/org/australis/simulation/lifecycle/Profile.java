@@ -1,0 +1,17 @@
+package org.australis.simulation.lifecycle;
+
+import java.util.List;
+
+/** The faults of a seed. */
+enum Profile {
+    /** One copy of everything survives. */
+    MIXED,
+    /** Only {@link HistoryCopyFaults}. */
+    HISTORY_COPY,
+    /** As {@link #MIXED}, and all replicas of the fragments are destroyed. A record may then get a gap, but no other row. */
+    LOST_REPLICAS;
+
+    static Profile selectProfile(long seed) {
+        return List.of(HISTORY_COPY, MIXED, LOST_REPLICAS, MIXED).get(Math.floorMod(seed, 4));
+    }
+}
