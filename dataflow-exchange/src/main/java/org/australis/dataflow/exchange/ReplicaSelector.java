@@ -94,6 +94,17 @@ final class ReplicaSelector {
         if (mode == FeedReceiver.Mode.ALL_REPLICAS || upstreams.isEmpty()) {
             return;
         }
+        selectActiveReplica();
+        // After healing, all sessions open at once. If the first replica delivers, the others close before they start
+        // scans.
+        for (Upstream upstream : upstreams) {
+            if (!upstream.hasJustReopened() && !upstreams.getFirst().isAwaitingAnswer()) {
+                upstream.sendDeferredSubscription();
+            }
+        }
+    }
+
+    private void selectActiveReplica() {
         Upstream best = selectBest();
         if (best == null) {
             awaitAnyReplica();
@@ -127,12 +138,11 @@ final class ReplicaSelector {
         connectToFirst(0, false);
     }
 
-    /** Input that one ingest member lacks may reach another. Overload also leaves gaps, but at all of them. */
+    /** Input that one ingest member lacks may reach another. Overload also leaves gaps and delays frames, but at all of them. */
     private boolean needsComparison(Upstream best) {
         long now = endpoint.monotonicNanos();
-        if (best.isLinkSlow()
-                || (best.getAbsentWeight() > previousAbsentWeight
-                        && !best.wasBusyWithin(timeouts.sessionTimeoutNanos()))) {
+        if ((best.isLinkSlow() || best.getAbsentWeight() > previousAbsentWeight)
+                && !best.wasBusyWithin(timeouts.sessionTimeoutNanos())) {
             comparisonEndNanos = now + timeouts.sessionTimeoutNanos() / 2;
         }
         previousAbsentWeight = best.getAbsentWeight();

@@ -34,6 +34,8 @@ final class Upstream implements SessionHandler {
 
     private final Session session;
     private final long createdNanos;
+    private long reopenNanos = Long.MIN_VALUE / 2;
+    private boolean isSubscriptionDeferred;
     private boolean hasAnswered;
     private boolean hasEverAnswered;
     private boolean hasDeliveredSegment;
@@ -100,8 +102,26 @@ final class Upstream implements SessionHandler {
         return isActive;
     }
 
+    /** Returns whether the session has opened after an outage, less than {@link #CONNECT_GRACE_NANOS} ago. */
+    boolean hasJustReopened() {
+        return endpoint.monotonicNanos() - reopenNanos < CONNECT_GRACE_NANOS;
+    }
+
+    boolean isAwaitingAnswer() {
+        return !hasAnswered && hasJustReopened();
+    }
+
+    /** A subscription starts a scan, so a standby whose session opens after an outage sends none until this call. */
+    void sendDeferredSubscription() {
+        if (isSubscriptionDeferred) {
+            isSubscriptionDeferred = false;
+            receiver.subscribe(this);
+        }
+    }
+
     /** An active replica sends the segments that end after {@code resumeTime}. */
     void setActive(boolean newIsActive, long resumeTime) {
+        sendDeferredSubscription();
         isActive = newIsActive;
         hasDeliveredSegment = false;
         // The announcements of a standby are not ordered with any segment.
@@ -130,9 +150,13 @@ final class Upstream implements SessionHandler {
         return session.getFrameAgeNanos();
     }
 
+    /** The time for which frames wait for the local event loop does not count, nor does the history that follows an outage. */
     boolean isLinkSlow() {
-        return getReportAgeNanos() - session.getRoundTripNanos()
-                > endpoint.timeouts().failureTimeoutNanos();
+        return !hasJustReopened()
+                && getReportAgeNanos()
+                                - session.getRoundTripNanos()
+                                - endpoint.scheduler().getNetworkLagNanos()
+                        > endpoint.timeouts().failureTimeoutNanos();
     }
 
     List<MissingInput> getStalledOn() {
@@ -197,7 +221,11 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onOpen(Session opened) {
-        receiver.subscribe(this);
+        reopenNanos = isConnecting() ? reopenNanos : endpoint.monotonicNanos();
+        isSubscriptionDeferred = true;
+        if (isActive || isConnecting()) {
+            sendDeferredSubscription();
+        }
     }
 
     @Override
@@ -249,6 +277,8 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onClose(Session closed) {
+        isSubscriptionDeferred = false;
+        reopenNanos = Long.MIN_VALUE / 2;
 
         hasAnswered = false;
         stableFrontier = Timestamps.BEGINNING;
