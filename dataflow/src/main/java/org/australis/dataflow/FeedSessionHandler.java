@@ -57,6 +57,11 @@ final class FeedSessionHandler implements SessionHandler {
                 fetchedFeed = request.feed();
                 transfer.onWritable();
             }
+            case FeedRequest.Reset request -> {
+                if (broadcaster != null) {
+                    broadcaster.recordResetRequest(session, request.reset());
+                }
+            }
             case FeedRequest.Checkpoint request -> {
                 if (subscribedFeed != null) {
                     host.recordConsumerCheckpoint(subscribedFeed, session.getPeerName(), request.time());

@@ -58,6 +58,10 @@ final class InputChannel implements InputProgress {
         return new ChannelLineage(name, feed.findLineage(from, to), mustBeContinuous);
     }
 
+    boolean mustBeContinuous() {
+        return mustBeContinuous;
+    }
+
     Feed getFeed() {
         return feed;
     }

@@ -6,10 +6,12 @@ import java.util.function.Consumer;
 import org.australis.core.time.Span;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.lane.FragmentOutput;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /** The output feeds of a stage replica, one for each partition of its consumer, with their subscribers and their digest. */
 final class ReplicaOutput {
@@ -32,6 +34,16 @@ final class ReplicaOutput {
 
     void forEachBroadcaster(Consumer<LiveBroadcaster> action) {
         broadcasters.forEach(action);
+    }
+
+    /** Returns the latest reset that all connected replicas of some consumer partition ask for, or null. */
+    @Nullable
+    LineageReset findRequestedReset() {
+        LineageReset latest = null;
+        for (LiveBroadcaster broadcaster : broadcasters) {
+            latest = LineageReset.selectLater(latest, broadcaster.findUnanimousReset());
+        }
+        return latest;
     }
 
     OutputDigest getDigest() {

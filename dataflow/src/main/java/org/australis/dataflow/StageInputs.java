@@ -16,6 +16,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.feed.Lineage;
+import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.lane.ChannelLineage;
 import org.australis.dataflow.lane.FragmentInput;
@@ -54,6 +55,7 @@ final class StageInputs implements FragmentInput {
     private final Set<InputChannel> versionChannels = new HashSet<>();
 
     private final SUnion union;
+    private final InputResets resets;
     private boolean hasBusyProducer;
     private boolean isFetchPostponed;
 
@@ -78,6 +80,7 @@ final class StageInputs implements FragmentInput {
                 this,
                 query.getEntry().stages().get(id.stage()).deadlineNanos(),
                 null);
+        resets = new InputResets(channels, union);
         progress = new QueryProgress(union, this::hasOwnInputEnded, failureListener);
 
         this.failureListener = failureListener;
@@ -132,6 +135,16 @@ final class StageInputs implements FragmentInput {
                 .toList();
         unionInputs = Stream.<InputProgress>concat(channels.stream(), Stream.of(progress))
                 .toList();
+    }
+
+    /** See {@link InputResets#requestReset}. */
+    void requestReset(@Nullable LineageReset reset) {
+        resets.requestReset(reset);
+    }
+
+    @Override
+    public @Nullable LineageReset findReset() {
+        return resets.findReset();
     }
 
     SUnion getUnion() {

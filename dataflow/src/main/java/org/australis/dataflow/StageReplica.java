@@ -17,6 +17,7 @@ import org.australis.dataflow.exchange.BacklogSender;
 import org.australis.dataflow.exchange.FeedCursor;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.lane.Bucket;
 import org.australis.dataflow.lane.EncodedBucket;
@@ -111,6 +112,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
         repairer = new OutputRepairer(endpoint, query, id, store.getOutputs(), recovery::listPeers, lostRecordHandler);
 
+        output.forEachBroadcaster(broadcaster -> broadcaster.setResetListener(this::updateResetRequest));
         // A replica claims to get input only once a producer has confirmed it.
         setStalledOn(describeOwnAbsence());
     }
@@ -162,6 +164,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                             : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
             isBusy = fragment != null && fragment.checkBusy();
             output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(isBusy));
+            updateResetRequest();
             checkUpstreams(currentInputs);
         }
         controlBacklog();
@@ -426,6 +429,12 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         }
         LOG.warn("Restarting {} from its checkpoint: {}", getName(), error.getMessage());
         close();
+    }
+
+    private void updateResetRequest() {
+        if (fragment != null && inputs != null && program.lineageRole().tracksLineage()) {
+            inputs.requestReset(LineageReset.selectLater(fragment.updateResetRequest(), output.findRequestedReset()));
+        }
     }
 
     private void setStalledOn(List<MissingInput> cause) {

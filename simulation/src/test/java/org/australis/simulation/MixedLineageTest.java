@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No stage combines rows that were computed over different input, and a chain's output continues after a change of replica. */
 class MixedLineageTest {
@@ -71,7 +70,31 @@ class MixedLineageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N202", withExceptions = AssertionError.class)
+    void longFrameResumesAfterAStormBeforeTheCorrectionEnds() {
+        QuerySpec query = QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'scattered'");
+        SimulatedWorld world = new SimulatedWorld(1);
+        world.setCapacities(new Capacities(16, 4 << 20, 64 << 10, 32 << 20, 96 << 20, 1L << 30));
+        Simulation simulation = new Simulation(world, new Topology(4, 2, 1), List.of(query));
+        List.of("r1", "r2", "r3").forEach(simulation.getNetwork()::isolate);
+        simulation.runFor(20 * SECOND);
+        world.listProcesses().forEach(process -> process.setWorkerSlowdown(400));
+
+        simulation.getNetwork().heal();
+        simulation.runFor(2 * SECOND);
+
+        SubscriberHistory subscriber = simulation.getSubscribers().getFirst();
+        for (int second = 0; second < 10; second++) {
+            simulation.runFor(SECOND);
+            assertRecentRows(simulation, subscriber);
+        }
+        assertThat(subscriber.isStableAndCurrent())
+                .as("whether the correction has ended")
+                .isFalse();
+        assertThat(subscriber.getReceipts().stream().flatMap(receipt -> receipt.rows().stream()))
+                .allMatch(row -> Long.valueOf(0).equals(row.values().getLast()));
+    }
+
+    @Test
     void longFrameContinuesWhileOneProducerPartitionIsUnreachable() {
         QuerySpec query = QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'scattered'", "parallelism = 2");
         Simulation simulation = new Simulation(1, new Topology(3, 6, 1), List.of(query));

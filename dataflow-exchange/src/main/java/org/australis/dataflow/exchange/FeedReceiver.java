@@ -2,6 +2,7 @@ package org.australis.dataflow.exchange;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
@@ -10,6 +11,7 @@ import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.FeedRequest;
+import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
@@ -79,6 +81,7 @@ public final class FeedReceiver {
     private boolean isExtensionScheduled;
     private @Nullable SegmentMerger merger;
     private @Nullable ReplicaFollower follower;
+    private @Nullable LineageReset requestedReset;
     private @Nullable SubscriberMemory memory;
     private boolean closed;
 
@@ -173,6 +176,14 @@ public final class FeedReceiver {
             if (!changedSpans.isEmpty()) {
                 listener.onReplicaChange(changedSpans);
             }
+        }
+    }
+
+    /** Asks all replicas for {@code reset}, or with null withdraws the request. */
+    public void requestReset(@Nullable LineageReset reset) {
+        if (!Objects.equals(reset, requestedReset)) {
+            requestedReset = reset;
+            selector.getUpstreams().forEach(upstream -> upstream.send(new FeedRequest.Reset(reset)));
         }
     }
 
@@ -311,6 +322,9 @@ public final class FeedReceiver {
                 new FeedRequest.Subscribe(feedId, upstream.isActive() ? feed.getStableFrontier() : Timestamps.END));
         if (checkpointTime != Timestamps.BEGINNING) {
             upstream.send(new FeedRequest.Checkpoint(checkpointTime));
+        }
+        if (requestedReset != null) {
+            upstream.send(new FeedRequest.Reset(requestedReset));
         }
     }
 

@@ -11,6 +11,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.feed.FeedMessage;
+import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
@@ -48,6 +49,9 @@ public final class LiveBroadcaster {
 
         List<MissingInput> lastMissing = List.of();
 
+        @Nullable
+        LineageReset requestedReset;
+
         Subscriber(Session session, long from, long nextSequence) {
             this.session = session;
             this.from = from;
@@ -69,6 +73,7 @@ public final class LiveBroadcaster {
     private int absentWeight = FeedMessage.Progress.NO_SEGMENT;
     private boolean isBusy;
     private boolean progressScheduled;
+    private Runnable resetListener = () -> {};
 
     public LiveBroadcaster(Endpoint endpoint, long stableFrontier) {
         this.endpoint = endpoint;
@@ -88,6 +93,31 @@ public final class LiveBroadcaster {
 
     public void removeSubscriber(Session session) {
         subscribers.remove(session);
+    }
+
+    /** {@code listener} runs after each {@link #recordResetRequest}. */
+    public void setResetListener(Runnable listener) {
+        resetListener = listener;
+    }
+
+    public void recordResetRequest(Session session, @Nullable LineageReset reset) {
+        Subscriber subscriber = subscribers.get(session);
+        if (subscriber != null) {
+            subscriber.requestedReset = reset;
+            resetListener.run();
+        }
+    }
+
+    /** Returns the latest requested reset, or null if some subscriber needs none, and so would lose its history for nothing. */
+    public @Nullable LineageReset findUnanimousReset() {
+        LineageReset latest = null;
+        for (Subscriber subscriber : subscribers.values()) {
+            if (subscriber.requestedReset == null) {
+                return null;
+            }
+            latest = LineageReset.selectLater(latest, subscriber.requestedReset);
+        }
+        return latest;
     }
 
     public void onWritable(Session session) {

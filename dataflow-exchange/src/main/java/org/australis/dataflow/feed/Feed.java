@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.australis.core.io.Capacities;
@@ -26,6 +27,10 @@ public final class Feed {
     private final SegmentLog log;
     private final Overlay overlay;
     private final FollowedView followedView = new FollowedView();
+
+    /** The times of the resets that have been stored. Their segments may have been replaced since. */
+    private final TreeSet<Long> resetTimes = new TreeSet<>();
+
     private final int stepRowCount;
     private final int prefetchBytes;
     private long liveFrontier;
@@ -82,6 +87,21 @@ public final class Feed {
         }
         List<Segment> segments = read(from, to);
         return segments.isEmpty() ? Lineage.ABSENT : Lineage.concatenateLineages(segments);
+    }
+
+    /** Returns the latest reset in the tentative segments, or null. */
+    public @Nullable LineageReset findLastReset() {
+        while (!resetTimes.isEmpty()) {
+            long time = resetTimes.getLast();
+            Segment segment = overlay.findStartingAt(time);
+            if (segment != null
+                    && segment.getLineage().isResetAt(time)
+                    && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
+                return new LineageReset(time, segment.missing());
+            }
+            resetTimes.removeLast();
+        }
+        return null;
     }
 
     public Lineage getLineageAtLiveFrontier() {
@@ -164,6 +184,10 @@ public final class Feed {
         Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
         SpanSet changed = new SpanSet();
         changed.add(incoming.from(), incoming.to());
+        if (incoming.getLineage().isResetAt(incoming.from())) {
+            resetTimes.headSet(log.getEnd()).clear();
+            resetTimes.add(incoming.from());
+        }
         for (Segment overlapping : overlay.findOverlapping(incoming.from(), incoming.to())) {
             Segment old = overlapping.slice(incoming.from(), incoming.to());
             if (old.isStable()

@@ -2,6 +2,7 @@ package org.australis.dataflow.feed;
 
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a consumer to a producer. */
 public sealed interface FeedRequest {
@@ -16,6 +17,9 @@ public sealed interface FeedRequest {
 
     /** Reports that the consumer has a durable checkpoint, and needs no input before it. */
     record Checkpoint(long time) implements FeedRequest {}
+
+    /** Reports that the consumer withholds its rows until {@code reset}. Null withdraws the request. */
+    record Reset(@Nullable LineageReset reset) implements FeedRequest {}
 
     default void write(WireWriter writer) {
         switch (this) {
@@ -34,6 +38,13 @@ public sealed interface FeedRequest {
                 writer.writeByte(2);
                 writer.writeLong(request.time());
             }
+            case Reset(LineageReset reset) -> {
+                writer.writeByte(3);
+                writer.writeBoolean(reset != null);
+                if (reset != null) {
+                    reset.write(writer);
+                }
+            }
         }
     }
 
@@ -43,6 +54,7 @@ public sealed interface FeedRequest {
             case 0 -> new Subscribe(FeedId.read(reader), reader.readLong());
             case 1 -> new Fetch(FeedId.read(reader), reader.readLong(), reader.readLong());
             case 2 -> new Checkpoint(reader.readLong());
+            case 3 -> new Reset(reader.readBoolean() ? LineageReset.read(reader) : null);
             default -> throw reader.createError("unknown feed request type " + type);
         };
     }

@@ -30,13 +30,16 @@ public final class Lineage {
     private final long initialHash;
     private final List<Change> changes;
 
-    private Lineage(long initialHash, List<Change> changes) {
+    private final long resetTime;
+
+    private Lineage(long initialHash, List<Change> changes, long resetTime) {
         this.initialHash = initialHash;
         this.changes = changes;
+        this.resetTime = resetTime;
     }
 
     public static Lineage createConstant(long hash) {
-        return new Lineage(hash, List.of());
+        return new Lineage(hash, List.of(), Timestamps.END);
     }
 
     /** {@code changes} are in time order. */
@@ -49,7 +52,7 @@ public final class Lineage {
                 hash = change.hash();
             }
         }
-        return new Lineage(initialHash, List.copyOf(effectiveChanges));
+        return new Lineage(initialHash, List.copyOf(effectiveChanges), Timestamps.END);
     }
 
     /** Returns the lineage of one or more consecutive {@code segments}. */
@@ -65,10 +68,20 @@ public final class Lineage {
         Segment last = segments.getLast();
         changes.add(new Change(last.to(), last.getLineage().getHash(last.to())));
         return createFromChanges(
-                segments.getFirst()
-                        .getLineage()
-                        .getHashBefore(segments.getFirst().from()),
-                changes);
+                        segments.getFirst()
+                                .getLineage()
+                                .getHashBefore(segments.getFirst().from()),
+                        changes)
+                .withResetTime(segments.getFirst().getLineage().resetTime);
+    }
+
+    /** Marks the output of the step that begins with a {@link LineageReset} at {@code time}. */
+    public Lineage withResetTime(long time) {
+        return new Lineage(initialHash, changes, time);
+    }
+
+    public boolean isResetAt(long time) {
+        return resetTime == time;
     }
 
     public long getHash(long time) {
@@ -109,6 +122,10 @@ public final class Lineage {
             target.writeLong(change.time());
             target.writeLong(change.hash());
         });
+        writer.writeBoolean(resetTime != Timestamps.END);
+        if (resetTime != Timestamps.END) {
+            writer.writeLong(resetTime);
+        }
     }
 
     static Lineage read(WireReader reader) {
@@ -119,7 +136,8 @@ public final class Lineage {
                 throw reader.createError("the changes of a lineage are not in time order");
             }
         }
-        return createFromChanges(initialHash, changes);
+        return createFromChanges(initialHash, changes)
+                .withResetTime(reader.readBoolean() ? reader.readLong() : Timestamps.END);
     }
 
     private int countChangesUpTo(long time) {
@@ -131,11 +149,12 @@ public final class Lineage {
     public boolean equals(@Nullable Object other) {
         return other instanceof Lineage lineage
                 && initialHash == lineage.initialHash
+                && resetTime == lineage.resetTime
                 && changes.equals(lineage.changes);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(initialHash, changes);
+        return Objects.hash(initialHash, changes, resetTime);
     }
 }

@@ -5,6 +5,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.protocol.feed.FeedState;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class Fragment {
     private final WorkScheduler turns;
     private final StepRunner runner;
     private final Reviser reviser;
+    private final ResetRequester resetRequester;
     private final WakeupTimer revisionTimer;
     private final SUnion.Listener listener = new UnionListener();
 
@@ -70,6 +72,7 @@ public final class Fragment {
         memory = resources.memory();
         snapshots = new LaneSnapshots(program.lookback(), memory);
         reviser = new Reviser(program.lookback(), program.lineageRole(), timeline, snapshots);
+        resetRequester = new ResetRequester(program, timeline);
         revisionTimer = new WakeupTimer(environment, this::startDueRevision);
         lanes = new Lanes(environment, program, union, stableLane, backlog, output, runner, reviser);
     }
@@ -122,6 +125,12 @@ public final class Fragment {
     /** Returns whether input was absent from the newest tentative step. */
     public boolean lacksCurrentInput() {
         return lanes.isTentative() && lanes.getLiveLane().lacksCurrentInput();
+    }
+
+    /** Returns the reset without which the tentative lane would withhold its rows for long, or null. Call it regularly. */
+    public @Nullable LineageReset updateResetRequest() {
+        return resetRequester.updateRequest(
+                lanes.getLiveLane(), environment.clock().monotonicNanos());
     }
 
     /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
@@ -505,6 +514,13 @@ public final class Fragment {
         }
     }
 
+    private @Nullable Lane tryBranchRevision(Lane base, long outputFrom, long resetTime) {
+        if (Math.max(base.getCursor(), program.findWarmUpStart(outputFrom)) < resetTime) {
+            return lanes.getLiveLane().branchAtReset(resetTime, outputFrom);
+        }
+        return hasMemoryForBranch(base, outputFrom) ? lanes.tryBranch(base, outputFrom) : null;
+    }
+
     private void startDueRevision() {
         if (closed) {
             return;
@@ -513,16 +529,18 @@ public final class Fragment {
         boolean isPostponed = reviser.hasPendingChanges() && checkBusy();
 
         if (reviser.hasPendingChanges()) {
+            Revision previous = reviser.getRevision();
+            LineageReset reset = union.getInput().findReset();
+            long resetTime = reset == null ? Timestamps.BEGINNING : reset.time();
+            reviser.applyReset(resetTime, now);
             reviser.expireChanges(
                     now, union.getStableFrontier(), lanes.getStableLane().getOutputFrontier());
-            Revision previous = reviser.getRevision();
-            if (!isPostponed) {
+            if (!isPostponed || reviser.hasUrgentChange()) {
                 reviser.startDueRevision(
                         now,
                         lanes.getStableLane(),
                         () -> lacksCurrentInput() && lanes.isStableLaneBlocked(),
-                        (base, outputFrom) ->
-                                hasMemoryForBranch(base, outputFrom) ? lanes.tryBranch(base, outputFrom) : null);
+                        (base, outputFrom) -> tryBranchRevision(base, outputFrom, resetTime));
             }
             if (previous != null && !previous.equals(reviser.getRevision())) {
                 runner.abandonStep(previous.getLane());

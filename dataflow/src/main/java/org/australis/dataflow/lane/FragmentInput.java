@@ -5,7 +5,9 @@ import java.util.function.ObjIntConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.LineageReset;
 import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
 
 /** The stored input of a fragment: the streams of a scan, or the upstream feeds of a stage. */
 public interface FragmentInput {
@@ -45,6 +47,11 @@ public interface FragmentInput {
     /** Returns the lineage of each channel in a span that ends by {@link #findAbsenceChange}. */
     default List<ChannelLineage> listLineages(long from, long to) {
         return List.of();
+    }
+
+    /** Returns the latest reset, or null. Only lanes whose output is tentative apply it. */
+    default @Nullable LineageReset findReset() {
+        return null;
     }
 
     /** Returns the rows of a span from a batch that {@link #read} has passed. It may be called on another thread. */

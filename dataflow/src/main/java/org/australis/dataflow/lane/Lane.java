@@ -9,6 +9,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.feed.Lineage;
+import org.australis.dataflow.feed.LineageReset;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
 import org.australis.protocol.feed.MissingInput;
@@ -74,6 +75,14 @@ public final class Lane {
             branch.lineages = lineages.createCopy();
             branch.exclusiveBytes = estimateBranchBytes(newOutputFrom);
         }
+        branch.errorCount = errorCount;
+        return branch;
+    }
+
+    /** Creates a lane that needs no input before the reset at {@code resetTime}. It withholds its rows if that reset is replaced first. */
+    Lane branchAtReset(long resetTime, long newOutputFrom) {
+        Lane branch = new Lane(program, null, resetTime, newOutputFrom);
+        branch.lineages.recordDiscontinuity(resetTime);
         branch.errorCount = errorCount;
         return branch;
     }
@@ -191,6 +200,14 @@ public final class Lane {
         return lineages.getMixedEnd();
     }
 
+    long getMixedFrom() {
+        return lineages.getMixedFrom();
+    }
+
+    long getLastDiscontinuity() {
+        return lineages.getLastDiscontinuity();
+    }
+
     /** Returns whether input was absent from the last step. */
     boolean lacksCurrentInput() {
         return lacksCurrentInput;
@@ -215,6 +232,13 @@ public final class Lane {
         if (to <= stableFrontier || !program.lineageRole().tracksLineage()) {
             lineages.recordCompleteState();
         } else {
+            LineageReset reset = input.findReset();
+            if (reset != null && reset.time() == cursor) {
+                releasePipeline();
+                lineages.recordReset(cursor);
+                absences.recordStep(reset.missing(), cursor - 1, cursor);
+            }
+            to = reset != null && cursor < reset.time() ? Math.min(to, reset.time()) : to;
             lineages.beginStep(input.listLineages(cursor, to), cursor);
             to = cursor < getMixedEnd() ? Math.min(to, getMixedEnd()) : to;
         }

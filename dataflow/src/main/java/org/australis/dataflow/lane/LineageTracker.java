@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The hash at a time is that of the channels' hashes, plus a hash of each of their changes within the lookback.
  */
 final class LineageTracker {
+    /** Stands for the input before a reset. It differs from the hashes of complete and of absent input. */
+    private static final long RESET_HASH = 2;
+
     private record InputChange(long expiry, long hash) {}
 
     private final long lookback;
@@ -25,7 +28,10 @@ final class LineageTracker {
     /** The channels of the last step. It is empty after a step over complete input, and null before the first step from empty state. */
     private @Nullable List<ChannelLineage> previousChannels;
 
+    private long mixedFrom;
     private long mixedEnd = Timestamps.BEGINNING;
+    private long lastDiscontinuity;
+    private long resetTime = Timestamps.END;
 
     /** Creates a tracker for a lane with empty state. */
     LineageTracker(long lookback) {
@@ -38,7 +44,9 @@ final class LineageTracker {
         copy.changeHashSum = changeHashSum;
         copy.inputHash = inputHash;
         copy.previousChannels = previousChannels;
+        copy.mixedFrom = mixedFrom;
         copy.mixedEnd = mixedEnd;
+        copy.lastDiscontinuity = lastDiscontinuity;
         return copy;
     }
 
@@ -56,17 +64,40 @@ final class LineageTracker {
         return mixedEnd;
     }
 
+    /** Returns the start of the output that ends at {@link #getMixedEnd}. */
+    long getMixedFrom() {
+        return mixedFrom;
+    }
+
+    long getLastDiscontinuity() {
+        return lastDiscontinuity;
+    }
+
+    void recordDiscontinuity(long time) {
+        mixedFrom = time > mixedEnd ? time : mixedFrom;
+        lastDiscontinuity = time;
+        // Without a lookback, one absent instant shows the discontinuity to the next stage.
+        mixedEnd = Timestamps.add(time, Math.max(1, lookback));
+    }
+
+    /** Records that the next step begins at {@code time} with empty state. */
+    void recordReset(long time) {
+        recordCompleteState();
+        inputHash = RESET_HASH;
+        previousChannels = null;
+        resetTime = time;
+    }
+
     /** Records that a step reads {@code channels} from {@code from} on. Within a step, each channel has one lineage. */
     void beginStep(List<ChannelLineage> channels, long from) {
-        if (previousChannels == null) {
+        if (previousChannels == null && from != resetTime) {
             inputHash = hashChannels(channels, Timestamps.subtract(from, 1));
         }
         for (int index = 0; previousChannels != null && index < channels.size(); index++) {
             Lineage previous = findLineage(previousChannels, channels.get(index).channelName(), index);
             if (channels.get(index).mustBeContinuous()
                     && !previous.isContinuedBy(channels.get(index).lineage(), from)) {
-                // Without a lookback, one absent instant shows the discontinuity to the next stage.
-                mixedEnd = Timestamps.add(from, Math.max(1, lookback));
+                recordDiscontinuity(from);
             }
         }
         previousChannels = channels;
@@ -91,7 +122,8 @@ final class LineageTracker {
         }
         long nextInputHash = hashChannels(channels, to);
         changes.add(new Lineage.Change(to, nextInputHash + computeChangeHashSum(to, nextInputHash)));
-        return Lineage.createFromChanges(initialHash, changes);
+        Lineage lineage = Lineage.createFromChanges(initialHash, changes);
+        return from == resetTime ? lineage.withResetTime(from) : lineage;
     }
 
     private long computeChangeHashSum(long time, long newInputHash) {

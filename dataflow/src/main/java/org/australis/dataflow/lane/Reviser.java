@@ -37,7 +37,13 @@ final class Reviser {
     }
 
     /** @param isOnTime whether it has arrived by its own deadline, and so justifies a second revision */
-    private record LiveChange(Change change, long dueNanos, boolean isOnTime) {}
+    private record LiveChange(Change change, long dueNanos, boolean isOnTime) {
+        LiveChange clipStart(long time) {
+            Span span =
+                    new Span(Math.max(time, change.span().from()), change.span().to());
+            return new LiveChange(new Change(span, change.originNanos()), dueNanos, isOnTime);
+        }
+    }
 
     private final long lookback;
     private final LineageRole lineageRole;
@@ -51,6 +57,7 @@ final class Reviser {
     /** The end of the newest output of any revision. */
     private long revisedEnd = Timestamps.BEGINNING;
 
+    private long resetTime = Timestamps.BEGINNING;
     private long liveDueNanos = Long.MAX_VALUE;
     private long lastLiveChangeNanos;
     private long backlogDueNanos;
@@ -164,6 +171,28 @@ final class Reviser {
         revision = null;
         revisedEnd = Timestamps.BEGINNING;
         passStartNanos = Long.MAX_VALUE;
+    }
+
+    /** Records the input's latest reset, or {@code Timestamps.BEGINNING}. Earlier changes affect no later output, and get no revision. */
+    void applyReset(long time, long now) {
+        resetTime = time;
+        Revision obsolete = revision;
+        if (obsolete != null && obsolete.getLane().getOutputFrontier() < time) {
+            revision = null;
+            passStartNanos = Long.MAX_VALUE;
+            obsolete.listRemainingChanges().forEach(change -> recordChange(change.span(), change.originNanos(), now));
+        }
+        if (time != Timestamps.BEGINNING) {
+            backlogChanges.remove(Timestamps.BEGINNING, time);
+            liveChanges.removeIf(live -> live.change().span().to() <= time);
+            liveChanges.replaceAll(live -> live.clipStart(time));
+        }
+    }
+
+    /** Returns whether the query's newest rows may be withheld until a pending change has been revised. */
+    boolean hasUrgentChange() {
+        return liveChanges.stream()
+                .anyMatch(live -> affectsLiveResult(live.change().span()));
     }
 
     /** Turns live changes into backlog once they are too old, or affect only output whose input is stable. */
@@ -287,7 +316,7 @@ final class Reviser {
 
     /** Returns whether the query's newest rows would mix lineages, and so be withheld, unless {@code span} is revised. */
     private boolean affectsLiveResult(Span span) {
-        return lineageRole.needsContinuousInput()
+        return (lineageRole.needsContinuousInput() || (resetTime != Timestamps.BEGINNING && span.from() == resetTime))
                 && Timestamps.add(span.to(), lineageRole.resultLookback()) >= timeline.getLiveFrontier();
     }
 
