@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.time.Timestamps;
 
@@ -19,6 +20,7 @@ final class MarkerTracker {
     private record Tally(int markerCount, long lastConnection) {}
 
     private final int senderCount;
+    private final UntimedMarkers untimedMarkers;
     private final NavigableMap<Long, Tally> incompleteMarkers = new TreeMap<>();
     private final NavigableMap<Long, Tally> completeMarkers = new TreeMap<>();
     /** The latest marker of each open connection. */
@@ -26,22 +28,30 @@ final class MarkerTracker {
 
     MarkerTracker(int senderCount) {
         this.senderCount = senderCount;
+        untimedMarkers = new UntimedMarkers(senderCount);
     }
 
     /** Returns the latest marker that holds from {@code chunk} on. */
     OptionalLong addChunk(RowChunk chunk) {
+        boolean hasSeveralConnections = senderCount > 1 && chunk.getConnection() != RowChunk.NO_CONNECTION;
+        OptionalLong untimedBoundary = hasSeveralConnections ? untimedMarkers.addChunk(chunk) : OptionalLong.empty();
+        // A marker that does not advance its connection is no other sender's.
+        long previousMarker = markersByConnection.getOrDefault(chunk.getConnection(), Timestamps.BEGINNING);
+        if (chunk.getMarker().isPresent()
+                && (!hasSeveralConnections || chunk.getMarker().getAsLong() > previousMarker)) {
+            countMarker(chunk.getMarker().getAsLong(), chunk.getConnection());
+        }
         if (chunk.endsConnection()) {
             markersByConnection.remove(chunk.getConnection());
         } else if (chunk.getConnection() != RowChunk.NO_CONNECTION) {
             markersByConnection.merge(chunk.getConnection(), chunk.getMarker().orElse(Timestamps.BEGINNING), Math::max);
         }
-        chunk.getMarker().ifPresent(time -> countMarker(time, chunk.getConnection()));
         OptionalLong marker = OptionalLong.empty();
         while (!completeMarkers.isEmpty() && isReached(completeMarkers.firstEntry())) {
             marker = OptionalLong.of(completeMarkers.pollFirstEntry().getKey());
             incompleteMarkers.headMap(marker.getAsLong(), true).clear();
         }
-        return marker;
+        return LongStream.concat(marker.stream(), untimedBoundary.stream()).max();
     }
 
     private void countMarker(long time, long connection) {

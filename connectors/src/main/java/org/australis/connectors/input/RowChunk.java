@@ -98,6 +98,10 @@ public final class RowChunk {
         return marker;
     }
 
+    public boolean isUntimedMarker() {
+        return marker.equals(OptionalLong.of(AFTER_LATEST_ROW));
+    }
+
     /** Returns the rows in input order. */
     public Batch getRows() {
         return rows;

@@ -39,9 +39,32 @@ class MarkerTrackerTest {
         assertThat(tracker.addChunk(RowChunk.EMPTY.withConnection(1, true))).hasValue(2 * Timestamps.SECOND);
     }
 
+    @Test
+    void aRepeatedMarkerOfOneConnectionCountsOnce() throws InterruptedException {
+        assertThat(addMarker(1, 1)).isEmpty();
+        assertThat(addMarker(1, 1)).isEmpty();
+        assertThat(addMarker(2, 1)).hasValue(Timestamps.SECOND);
+    }
+
+    @Test
+    void markersWithoutATimeAreMatchedByTheirOrderInEachConnection() throws InterruptedException {
+        assertThat(addUntimedBlock(1, 1)).isEmpty();
+        assertThat(addUntimedBlock(1, 5)).isEmpty();
+        assertThat(addUntimedBlock(2, 2)).hasValue(2 * Timestamps.SECOND + 1);
+        assertThat(addUntimedBlock(2, 4)).hasValue(5 * Timestamps.SECOND + 1);
+    }
+
+    private OptionalLong addUntimedBlock(long connection, int second) throws InterruptedException {
+        assertThat(addText(connection, "ts\n" + Instant.ofEpochSecond(second))).isEmpty();
+        return addText(connection, "#end");
+    }
+
     private OptionalLong addMarker(long connection, int second) throws InterruptedException {
-        Input input = Input.fromStandardInput(
-                new ByteArrayInputStream(("#end " + Instant.ofEpochSecond(second)).getBytes(StandardCharsets.UTF_8)));
+        return addText(connection, "#end " + Instant.ofEpochSecond(second));
+    }
+
+    private OptionalLong addText(long connection, String text) throws InterruptedException {
+        Input input = Input.fromStandardInput(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
         try (InputReader reader = new InputReader(
                 TABLE,
                 InputLayout.fromOptions(TABLE, Map.of()),

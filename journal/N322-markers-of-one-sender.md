@@ -1,0 +1,14 @@
+# N322: Two markers of one sender counted as two senders
+
+Status: fixed
+
+Found by the client tester, a model. With `--senders 2 --marker END`, the rows of the slower sender were late.
+
+**Cause.** `MarkerTracker` counted markers, not connections, and all markers without a time were equal.
+
+**Fix.** A marker with a time counts only if it advances its connection. `UntimedMarkers` matches the others by their order in each connection, and takes the
+latest row of the matched blocks, not of all input.
+
+**Limit.** A sender has no identity beyond its connection, so two connections of one sender still count as two, unless an earlier one is open.
+
+**Tests.** `MarkerTrackerTest`.
