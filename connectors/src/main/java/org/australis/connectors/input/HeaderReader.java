@@ -65,6 +65,11 @@ final class HeaderReader {
                     && text.startsWith("{")
                     && titleLines.stream().noneMatch(HeaderReader::mayBeJson)) {
                 TextRecord object = lines.readIndentedObjectsFrom(line);
+                String cause = layout.assignments().isEmpty() ? null : JsonLinesFormat.describeMalformedObject(object);
+                if (cause != null) {
+                    rejections.accept(new Rejection(input.name(), object.lineNumber(), null, cause, object.text()));
+                    continue;
+                }
                 lines.unreadLine(object);
                 if (ConvertedRows.isConverted(input, object.text())) {
                     layout = ConvertedRows.createLayout(table, layout, object.text());

@@ -89,6 +89,22 @@ final class JsonLinesFormat implements RecordFormat {
         return names;
     }
 
+    /** Returns why {@code record} cannot supply the keys of a format, or null if it begins with a well-formed object. */
+    static @Nullable String describeMalformedObject(TextRecord record) {
+        if (!record.validUtf8()) {
+            return record.describeEncodingError();
+        }
+        try (JsonParser parser = JSON.createParser(record.text())) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                return "expected a JSON object";
+            }
+            parser.skipChildren();
+            return null;
+        } catch (IOException _) {
+            return "expected a JSON object, but the record is not valid JSON";
+        }
+    }
+
     /** Returns the index of the field that the member at {@code path} supplies, or -1. */
     int findField(String path) {
         Integer exactIndex = indexesByExactName.get(path);

@@ -3,6 +3,7 @@ package org.australis.connectors.input;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
@@ -50,7 +51,7 @@ public final class MessageConverter {
         }
         if (converter == null) {
             converter = joinValues(values, offsets).stream()
-                    .filter(TextRecord::validUtf8)
+                    .filter(value -> JsonLinesFormat.describeMalformedObject(value) == null)
                     .map(TextRecord::text)
                     .filter(rules.layout()::isRecord)
                     .findFirst()
@@ -59,7 +60,7 @@ public final class MessageConverter {
         }
         RecordConverter current = converter;
         return () -> current == null
-                ? rejectBinaryValues(joinValues(values, offsets))
+                ? rejectLeadingValues(joinValues(values, offsets))
                 : current.convertLines(joinValues(values, offsets));
     }
 
@@ -95,12 +96,16 @@ public final class MessageConverter {
                 input, rules, new JsonLinesFormat(rules.table(), rules.layout(), firstRecord, absentKeys));
     }
 
-    /** A value that is not text does not supply the keys, so the values before the first JSON object have no converter. */
-    private RowChunk rejectBinaryValues(List<TextRecord> records) {
+    /** A value that is no object does not supply the keys, so the values before the first JSON object have no converter. */
+    private RowChunk rejectLeadingValues(List<TextRecord> records) {
         List<Rejection> rejections = records.stream()
-                .filter(value -> !value.validUtf8() && rules.layout().isRecord(value.text()))
+                .filter(value -> rules.layout().isRecord(value.text()))
                 .map(value -> new Rejection(
-                        input.name(), value.lineNumber(), null, value.describeEncodingError(), value.text()))
+                        input.name(),
+                        value.lineNumber(),
+                        null,
+                        Objects.requireNonNull(JsonLinesFormat.describeMalformedObject(value)),
+                        value.text()))
                 .toList();
         return new RowChunk(input.name(), Batch.EMPTY, List.of(), rejections);
     }
