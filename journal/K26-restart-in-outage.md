@@ -11,7 +11,8 @@ outage reads nothing.
 fail` demands, but no longer loses a row.
 
 A pipe or socket agent stores the table's description. If no node answers within 5 s, it spools with that one. It cuts no segment
-until a node has confirmed the definition, and then adds the streams that were created meanwhile.
+until a node has confirmed the definition, and then adds the streams that were created meanwhile. Until then, the stored boundary decides which rows
+of continued input are late.
 
 A Kafka agent commits each clock boundary with its offset before it applies, in version 2 of the offset's metadata. The metadata keeps
 the unacknowledged ones under which a record was rejected, and the last one. A restart on any machine so rejects the same records.

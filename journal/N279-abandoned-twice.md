@@ -8,4 +8,6 @@ Found by `AgentFaultTest`, seed 204. The docs named it as an exception.
 
 **Fix.** `AbandonedRowFile` counts the rows of each origin, and stores a row as often as the origin that has it most often.
 
+Seed 356 found a variant: a followed file rejected such a row as late. A row in the span of a recovered segment no longer is, unless the read position shows it.
+
 **Test.** `AgentHandoverTest.anAbandonedRowOfARecoveredSegmentAndOfTheInputIsStoredOnce`.

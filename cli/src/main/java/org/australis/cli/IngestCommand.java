@@ -266,7 +266,13 @@ final class IngestCommand implements Callable<Integer> {
         String groupId = settings.selectValue(group, "group.id");
         requireUsage(groupId != null, "--topic needs --group, a consumer group that nothing else uses for this topic");
         return new KafkaInput(
-                settings, topic, Objects.requireNonNull(groupId), exitAtEnd, options.boundaries(), messages::println);
+                settings,
+                topic,
+                Objects.requireNonNull(groupId),
+                exitAtEnd,
+                options.finalBoundary() != Timestamps.BEGINNING,
+                options.boundaries(),
+                messages::println);
     }
 
     private void requireUsage(boolean condition, String message) {

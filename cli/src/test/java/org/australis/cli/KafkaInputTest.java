@@ -179,6 +179,41 @@ class KafkaInputTest extends SingleNodeFixture {
         assertThat(readRecord("migrated")).isEqualTo("1,11,1");
     }
 
+    @Test
+    void theEndOfTheTopicDoesNotEndABlock() throws Exception {
+        createTable("periodic", 1);
+        broker.createTopic("periodic", 2);
+        Object[] command = createCommand("periodic", "--exit-at-end", "--marker=#end", "--on-error=skip");
+        sendValues("periodic", 0, formatJson(1, 1), "#end " + formatTime(4), formatJson(7, 1));
+        sendValues("periodic", 1, "#end " + formatTime(4), formatJson(6, 1), "#end " + formatTime(8));
+        runCommand(command).assertSuccess();
+        sendValues("periodic", 0, formatJson(5, 1), "#end " + formatTime(8));
+
+        runCommand(command).assertSuccess();
+
+        assertThat(readRecordUntil("periodic", 8)).isEqualTo("1,11,1 1,11,5 1,11,6 1,11,7");
+    }
+
+    @Test
+    void aMalformedFirstRecordDoesNotSupplyTheKeysOfSet() throws Exception {
+        createTableAndTopic("malformed");
+        String set = "--set=n = CAST(candidate.ra AS INT)";
+        sendValues("malformed", 0, "test", formatCandidate(1, "{\"ra\":1}"));
+
+        runCommand(createCommand("malformed", "--exit-at-end", set, "--on-error=skip"))
+                .assertSuccess();
+        runWithInput(
+                        "{\"ts\"\n" + formatCandidate(2, "{\"ra\":2}"),
+                        "ingest",
+                        "malformed",
+                        set,
+                        "--on-error=skip",
+                        "--close")
+                .assertSuccess();
+
+        assertThat(readRecord("malformed")).isEqualTo("1,11,1 1,11,2");
+    }
+
     private static void createTableAndTopic(String name) throws Exception {
         createTable(name, 1);
         broker.createTopic(name, 1);

@@ -168,6 +168,23 @@ class SourceOutageTest extends SingleNodeFixture {
         }
     }
 
+    @Test
+    void aLateRowIsRejectedWhileItsStreamHasNoStatus() throws Exception {
+        createTable("delayed", 1, 2);
+        SpooledRowsTest.startFollowing("delayed", writeFile("1,1,10", "3,1,30"), "--all-streams")
+                .close();
+        Path file = writeFile();
+        try (CommandProcess agent = startCommand("ingest", "delayed", file, "--follow", "--on-error=skip")) {
+            agent.waitForOutput("rows read 0");
+            node.close();
+            appendText(file, formatTime(1.5) + ",1,15\n");
+            assertThat(agent.waitForOutput("rows read 1|the row is late").group())
+                    .isEqualTo("the row is late");
+        } finally {
+            restartNode();
+        }
+    }
+
     private static void restartNode() {
         node.close();
         node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
@@ -19,13 +20,19 @@ import org.jspecify.annotations.Nullable;
  * The cluster would refuse their whole segment. They must be ahead of both this machine's clock and a node's, since
  * either may be wrong. It also rejects the records that an earlier run has rejected by its clock.
  */
-final class ClockSkewFilter implements ChunkFilter {
+final class ClockSkewFilter {
     /** The state file with a digest of each record that the clock has rejected. */
     private static final String REJECTION_LIST = "rejections.v1";
 
     private static final String REPEATED_CAUSE =
-            "an earlier run has rejected the record as late or as ahead of the clock";
+            "an earlier run has rejected the record as late, as ahead of the clock or for its stream";
 
+    /** Precede the digest of a record that was ahead of the clock, and of one that a changed {@code max_clock_skew} has admitted. */
+    private static final String AHEAD_PREFIX = "ahead ";
+
+    private static final String ADMITTED_PREFIX = "admitted ";
+
+    private final UnknownStreamRows unknownStreamRows = new UnknownStreamRows();
     private final ClockSkew skew;
     private final String timeColumn;
     /** The node's wall clock minus the local monotonic clock. */
@@ -57,23 +64,26 @@ final class ClockSkewFilter implements ChunkFilter {
         }
     }
 
-    @Override
-    public RowChunk filterChunk(RowChunk chunk) {
+    /** {@code isSpanSent} tells whether an earlier run has passed the row with a given index. */
+    RowChunk filterChunk(RowChunk chunk, IntPredicate isSpanSent) {
         long clockTime =
                 Math.max(Timestamps.fromInstant(Instant.now()), nodeClockOffset.getAsLong() + System.nanoTime());
         long limit = skew.computeLimit(clockTime);
         OptionalLong marker = chunk.getMarker();
-        List<Rejection> newRejections = new ArrayList<>();
+        List<String> newLines = new ArrayList<>();
+        if (stateFiles != null) {
+            newLines.addAll(unknownStreamRows.addRejections(chunk.getRejections(), ClockSkewFilter::computeDigest));
+        }
         IntFunction<@Nullable String> findCause = row -> {
             long time =
                     marker.isPresent() ? marker.getAsLong() : chunk.getRows().times()[row];
             if (marker.isPresent() ? time > limit : time >= limit) {
-                newRejections.add(chunk.createRejection(row, timeColumn, skew.describeExcess(time, clockTime)));
-                return newRejections.getLast().cause();
+                String cause = skew.describeExcess(time, clockTime);
+                String digest = computeDigest(chunk.createRejection(row, timeColumn, cause));
+                newLines.addAll(List.of(skew.maxNanos() + " " + digest, AHEAD_PREFIX + digest));
+                return cause;
             }
-            return !earlierDigests.isEmpty()
-                            && earlierDigests.contains(
-                                    computeDigest(chunk.createRejection(row, timeColumn, REPEATED_CAUSE)))
+            return !earlierDigests.isEmpty() && isRejectedAgain(chunk, row, isSpanSent, newLines)
                     ? REPEATED_CAUSE
                     : null;
         };
@@ -81,7 +91,7 @@ final class ClockSkewFilter implements ChunkFilter {
         RowChunk result = markerCause != null
                 ? RowChunk.createRejected(chunk.createRejection(0, null, markerCause))
                 : chunk.rejectRows(timeColumn, findCause);
-        storeClockRejections(newRejections);
+        storeLines(newLines);
         if (position == null) {
             return result;
         }
@@ -89,22 +99,44 @@ final class ClockSkewFilter implements ChunkFilter {
         return position.rejectLateRows(result, this::storeClockRejections);
     }
 
-    @Override
-    public void storeClockRejections(List<Rejection> rejections) {
-        if (stateFiles != null && !rejections.isEmpty()) {
+    void storeClockRejections(List<Rejection> rejections) {
+        storeLines(rejections.stream().map(ClockSkewFilter::computeDigest).toList());
+    }
+
+    /** Call it before anything is sent to the streams that have {@code streamValues} in the stream column. */
+    void acquireStreams(List<Object> streamValues) {
+        storeLines(unknownStreamRows.acquireStreams(streamValues));
+    }
+
+    /** A record that was ahead of the clock is admitted once {@code max_clock_skew} has changed, unless its span is sent. */
+    private boolean isRejectedAgain(RowChunk chunk, int row, IntPredicate isSpanSent, List<String> newLines) {
+        String digest = computeDigest(chunk.createRejection(row, timeColumn, REPEATED_CAUSE));
+        if (earlierDigests.contains(digest)) {
+            return true;
+        }
+        if (!earlierDigests.contains(AHEAD_PREFIX + digest) || earlierDigests.contains(ADMITTED_PREFIX + digest)) {
+            return false;
+        }
+        if (earlierDigests.contains(skew.maxNanos() + " " + digest)
+                || (chunk.getMarker().isEmpty() && isSpanSent.test(row))) {
+            return true;
+        }
+        newLines.add(ADMITTED_PREFIX + digest);
+        return false;
+    }
+
+    private void storeLines(List<String> lines) {
+        if (stateFiles != null && !lines.isEmpty()) {
             stateFiles.appendLines(
                     REJECTION_LIST,
-                    rejections.stream()
-                            .map(this::computeDigest)
-                            .filter(digest -> !earlierDigests.contains(digest))
+                    lines.stream()
+                            .filter(line -> !earlierDigests.contains(line))
                             .toList());
         }
     }
 
-    /** It covers {@code max_clock_skew}, so that a record is admitted once that option has been raised for it. */
-    private String computeDigest(Rejection rejection) {
+    private static String computeDigest(Rejection rejection) {
         String filename = rejection.file().substring(rejection.file().lastIndexOf('/') + 1);
-        String key = skew.maxNanos() + " " + filename + " " + rejection.line() + " " + rejection.text();
-        return StateFiles.computeDigest(key);
+        return StateFiles.computeDigest(filename + " " + rejection.line() + " " + rejection.text());
     }
 }

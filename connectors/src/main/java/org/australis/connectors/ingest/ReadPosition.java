@@ -65,7 +65,7 @@ final class ReadPosition {
         return result;
     }
 
-    /** Call it before a segment with rows is cut on the way to {@code boundary}. */
+    /** Call it before a segment is cut on the way to {@code boundary}. */
     void storePosition(long boundary) {
         int row = lastChunk.getRows().rowCount() - 1;
         if (row >= 0 && boundary > storedBoundary) {

@@ -31,6 +31,11 @@ public interface RowFeed extends AutoCloseable {
 
     boolean hasEnded();
 
+    /** Returns whether a later run continues the input, so that only {@link #getBoundary} holds at its end. */
+    default boolean keepsIncompleteBlock() {
+        return false;
+    }
+
     /** Returns the time from which the feed has every row, or END if only its rows tell. */
     default long getInputStart() {
         return Timestamps.END;

@@ -17,6 +17,7 @@ import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.RowSorter;
+import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
@@ -128,7 +129,8 @@ final class RowIntake implements ChunkFilter {
 
     @Override
     public RowChunk filterChunk(RowChunk readChunk) {
-        RowChunk chunk = skewFilter.filterChunk(convertLegacyRows(readChunk));
+        RowChunk convertedChunk = convertLegacyRows(readChunk);
+        RowChunk chunk = skewFilter.filterChunk(convertedChunk, row -> isSpanSent(convertedChunk.getRows(), row));
         Batch rows = chunk.getRows();
         if (!rows.isEmpty() && firstRowTime == Timestamps.END) {
             firstRowTime = rows.times()[0];
@@ -140,7 +142,7 @@ final class RowIntake implements ChunkFilter {
         if (isSocket() && resolver.hasAcquiredStreams()) {
             chunk = rejectLockedRows(chunk);
         }
-        return mayHaveUnreadLateRows() && !resolver.hasUnresolvedStreams() ? rejectLateRows(chunk) : chunk;
+        return mayHaveUnreadLateRows() ? rejectLateRows(chunk) : chunk;
     }
 
     @Override
@@ -230,6 +232,11 @@ final class RowIntake implements ChunkFilter {
         }
     }
 
+    private boolean isSpanSent(Batch rows, int row) {
+        acquireUnlockedStreams(rows.copyRange(row, row + 1));
+        return rows.times()[row] < recovery.findSentBoundary(getStreamName(rows, row));
+    }
+
     private RowChunk convertLegacyRows(RowChunk chunk) {
         LegacySpans spans = recovery.findLegacySpans();
         if (spans == null || !chunk.mayHaveQuotedEmptyStrings()) {
@@ -238,9 +245,7 @@ final class RowIntake implements ChunkFilter {
         Batch rows = chunk.getRows();
         acquireUnlockedStreams(rows);
         Set<Long> legacyLines = IntStream.range(0, rows.rowCount())
-                .filter(row -> rows.times()[row]
-                        < spans.getEnd(target.getStream(cutter.readStreamValue(rows, row))
-                                .name()))
+                .filter(row -> rows.times()[row] < spans.getEnd(getStreamName(rows, row)))
                 .mapToObj(chunk::getLineNumber)
                 .collect(Collectors.toSet());
         return legacyLines.isEmpty() ? chunk : chunk.convertLegacyLines(legacyLines::contains);
@@ -264,6 +269,9 @@ final class RowIntake implements ChunkFilter {
     private void acquireStreams(List<StreamDescription> streams, long timeoutNanos) throws InterruptedException {
         if (!streams.isEmpty()) {
             resolver.acquireStreams(streams);
+            skewFilter.acquireStreams(streams.stream()
+                    .map(stream -> StreamAssigner.convertStreamName(target.getTable(), stream.name()))
+                    .toList());
             List<String> names = streams.stream().map(StreamDescription::name).toList();
             unrecoveredStreams.addAll(names);
             unlistedStreams.addAll(names);
@@ -425,7 +433,7 @@ final class RowIntake implements ChunkFilter {
         RowChunk result = chunk.rejectRows(timeColumn, row -> {
             StreamCursor cursor = cutter.findCursor(chunk.getRows(), row);
             String cause = cursor == null
-                    ? null
+                    ? describeUnresolvedLateRow(chunk.getRows(), row)
                     : describeLateRow(cursor, chunk.getRows().times()[row]);
             if (cause != null) {
                 rejections.add(chunk.createRejection(row, timeColumn, cause));
@@ -445,11 +453,29 @@ final class RowIntake implements ChunkFilter {
         if (time >= point.boundary() || point.abandonedSpans().contains(time, point.boundary())) {
             return null;
         }
-        if (!continuesInput() && (cursor.isClosed() || !isCommittedEmpty(cursor, time))) {
+        if (!continuesInput()
+                && (cursor.isClosed()
+                        || !isCommittedEmpty(cursor, time)
+                        || recovery.isPending(cursor.stream.name(), time))) {
             return null;
         }
         boolean isLate = point.isPresent(time) ? skipsBadRows && !options.skipsCommittedSpans() : isSocket();
         return isLate ? DisorderFilter.describeBoundaryViolation(time, point.boundary(), "an earlier run") : null;
+    }
+
+    /** Without a status, the stored boundary applies, since a later run would ignore a spooled row before it. */
+    private @Nullable String describeUnresolvedLateRow(Batch rows, int row) {
+        if (!skipsBadRows || options.skipsCommittedSpans() || !continuesInput()) {
+            return null;
+        }
+        long boundary = recovery.findSentBoundary(getStreamName(rows, row));
+        return rows.times()[row] < boundary
+                ? DisorderFilter.describeBoundaryViolation(rows.times()[row], boundary, "an earlier run")
+                : null;
+    }
+
+    private String getStreamName(Batch rows, int row) {
+        return target.getStream(cutter.readStreamValue(rows, row)).name();
     }
 
     private long getStatusTimeoutNanos() {

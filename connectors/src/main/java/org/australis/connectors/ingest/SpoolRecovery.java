@@ -184,6 +184,12 @@ final class SpoolRecovery implements AutoCloseable {
         streamSpools().filter(spool -> isCorrected(spool, firstRowTime)).forEach(RecoveredSpool::markCorrected);
     }
 
+    /** Returns whether a recovered segment of {@code stream} covers {@code time}. */
+    boolean isPending(String stream, long time) {
+        return pendingSpans.getOrDefault(stream, List.of()).stream()
+                .anyMatch(span -> span.from() <= time && time < span.to());
+    }
+
     /** Returns whether held rows wait for the marker of their block. */
     boolean hasIncompleteBlock() {
         return streamSpools()
@@ -335,7 +341,7 @@ final class SpoolRecovery implements AutoCloseable {
     }
 
     /** Returns the end of the last segment that a run of this machine has cut. */
-    private long findSentBoundary(String stream) {
+    long findSentBoundary(String stream) {
         return Math.max(
                 boundaryFile.getHistory(stream).boundary(), boundaries.getOrDefault(stream, Timestamps.BEGINNING));
     }

@@ -113,7 +113,7 @@ final class StreamPump {
             feed.finishInput();
         }
         recovery.reportMissingSpans(cutter.listCursors());
-        recovery.deleteFinishedSpools(source, Timestamps.END);
+        recovery.deleteFinishedSpools(source, sorter.getNextTime());
         return true;
     }
 
@@ -180,6 +180,9 @@ final class StreamPump {
         }
         intake.tryResolveStreams(Long.MAX_VALUE);
         cutter.endInput(Math.max(feed.getBoundary(), options.finalBoundary()));
+        if (feed.keepsIncompleteBlock()) {
+            return feed.getBoundary();
+        }
         intake.recoverRemainingRows(feed.getBoundary());
         return Math.max(feed.getBoundary(), Math.max(sorter.getRowsEnd(), cutter.getInputRowsEnd()));
     }
@@ -220,9 +223,7 @@ final class StreamPump {
     private void sendSegments(Batch rows, long to, long boundary) {
         intake.listNewStreams();
         intake.supersededRows.rejectRowsBefore(to);
-        if (!rows.isEmpty()) {
-            intake.storeReadPosition(boundary);
-        }
+        intake.storeReadPosition(boundary);
         List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
         List<SegmentCutter.Segment> segments = cutter.cutSegments(rows, to);
         storeIntents(segments, rows, boundary);

@@ -38,6 +38,7 @@ final class KafkaFeed implements RowFeed {
     private static final long TOPIC_CHECK_INTERVAL_NANOS = 5 * Timestamps.SECOND;
 
     private final KafkaInput input;
+    private final boolean keepsIncompleteBlock;
     private final IntFunction<MessageConverter> converters;
     private final Supplier<DisorderFilter> filters;
     private final TopicConsumer consumer;
@@ -63,8 +64,13 @@ final class KafkaFeed implements RowFeed {
     private long commitNanos = System.nanoTime();
     private long topicCheckNanos = System.nanoTime();
 
-    KafkaFeed(KafkaInput input, IntFunction<MessageConverter> converters, Supplier<DisorderFilter> filters) {
+    KafkaFeed(
+            KafkaInput input,
+            boolean keepsIncompleteBlock,
+            IntFunction<MessageConverter> converters,
+            Supplier<DisorderFilter> filters) {
         this.input = input;
+        this.keepsIncompleteBlock = keepsIncompleteBlock;
         this.converters = converters;
         this.filters = filters;
         consumer = new TopicConsumer(input);
@@ -87,7 +93,7 @@ final class KafkaFeed implements RowFeed {
         Batch rows = chunks.isEmpty() ? Batch.EMPTY : chunks.removeFirst().takeRows(rejections);
         boolean hasEnded = hasEnded();
         readers.values().stream()
-                .filter(reader -> hasEnded || !reader.hasEnded())
+                .filter(reader -> hasEnded || keepsIncompleteBlock || !reader.hasEnded())
                 .mapToLong(reader -> reader.cursor.getBoundary())
                 .min()
                 .ifPresent(slowest -> assignedBoundary = Math.max(boundary, slowest));
@@ -119,7 +125,14 @@ final class KafkaFeed implements RowFeed {
 
     @Override
     public boolean hasEnded() {
-        return !readers.isEmpty() && readers.values().stream().allMatch(PartitionReader::hasEnded);
+        return !readers.isEmpty()
+                && readers.values().stream()
+                        .allMatch(reader -> reader.hasEnded() || (keepsIncompleteBlock && isFarAhead(reader)));
+    }
+
+    @Override
+    public boolean keepsIncompleteBlock() {
+        return keepsIncompleteBlock;
     }
 
     /** Unchanged offsets are committed too, since Kafka expires them by the time of their last commit. */
@@ -136,6 +149,13 @@ final class KafkaFeed implements RowFeed {
     @Override
     public void finishInput() {
         consumer.commitOffsets(collectOffsets());
+        if (keepsIncompleteBlock
+                && readers.values().stream().anyMatch(reader -> reader.cursor.getLatestTime() >= boundary)) {
+            input.messages()
+                    .accept(
+                            "the rows from " + Timestamps.format(boundary)
+                                    + " on lack a marker in some partition, and stay in the topic for the next run. If their block has no more rows, add --until");
+        }
     }
 
     @Override
@@ -200,9 +220,7 @@ final class KafkaFeed implements RowFeed {
             }
             hasUncommittedClockBoundary = false;
         }
-        readers.forEach((partition, reader) -> consumer.setPaused(
-                partition,
-                reader.hasEnded() || reader.cursor.countLeadingRecords(boundary) > MAX_LEADING_RECORD_COUNT));
+        readers.forEach((partition, reader) -> consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader)));
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
         readers.forEach((partition, reader) -> {
             reader.submitRecords(records.records(partition));
@@ -222,6 +240,10 @@ final class KafkaFeed implements RowFeed {
             boundaryAtTopicCheck = boundary;
             topicCheckNanos = System.nanoTime();
         }
+    }
+
+    private boolean isFarAhead(PartitionReader reader) {
+        return reader.cursor.countLeadingRecords(boundary) > MAX_LEADING_RECORD_COUNT;
     }
 
     private void checkTopic() throws InterruptedException {

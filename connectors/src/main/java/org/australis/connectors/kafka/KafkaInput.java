@@ -14,12 +14,14 @@ import org.australis.core.schema.TableDefinition;
  *
  * @param group the consumer group that stores the offsets
  * @param exitsAtEnd whether the input ends with the records that the topic has at the start
+ * @param declaresEnd whether the user has declared that the last block is complete
  */
 public record KafkaInput(
         KafkaSettings settings,
         String topic,
         String group,
         boolean exitsAtEnd,
+        boolean declaresEnd,
         BoundaryOptions boundaries,
         Consumer<String> messages)
         implements RowFeed.Factory {
@@ -28,6 +30,7 @@ public record KafkaInput(
             TableDefinition table, InputLayout layout, StreamAssigner streams, ChunkFilter chunkFilter) {
         return new KafkaFeed(
                 this,
+                exitsAtEnd && !declaresEnd && layout.marker() != null,
                 MessageConverter.createFactory(topic, table, layout, streams),
                 () -> boundaries.createFilter(table, layout, chunkFilter));
     }

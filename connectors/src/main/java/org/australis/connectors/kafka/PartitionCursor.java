@@ -60,6 +60,10 @@ final class PartitionCursor {
         return offset;
     }
 
+    long getLatestTime() {
+        return filter.getLatestTime();
+    }
+
     long getBoundary() {
         return filter.getBoundary();
     }

@@ -1,0 +1,83 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cli.SpooledRowsTest.startFollowing;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A restart rejects the rows that its predecessor has left out of a sent span, although the catalog has changed. */
+@Timeout(90)
+class RepeatedRejectionTest extends SingleNodeFixture {
+    @Test
+    void aRowThatPrecededTheCreationOfItsStreamIsRejectedAgain() throws Exception {
+        createTable("grown", 1, 3);
+        Path file = writeFile("1,1,10", "2,2,20");
+        Object[] command = {"ingest", "grown", file, "--follow", "--all-streams", "--on-error=skip"};
+        try (CommandProcess agent = startCommand(command)) {
+            agent.waitForOutput("skipped");
+            executeSql("CREATE STREAM '2' INTO grown WITH (site = '12', start = 'earliest')");
+            appendText(file, formatTime(5) + ",2,50\n");
+            readRecordUntil("grown", 4);
+        }
+
+        try (CommandProcess agent = startCommand(command)) {
+            assertThat(agent.waitForOutput("error.*|line 3.*\n").group()).contains("an earlier run has rejected");
+        }
+    }
+
+    @Test
+    void aRowOfAnUnknownStreamIsAcceptedOnceTheStreamExistsIfItsSpanIsOpen() {
+        createTable("completed", 1, 3);
+        String input = formatRows("1,1,10", "2,2,20");
+        runWithInput(input, "ingest", "completed", "--on-error=skip").assertSuccess();
+        executeSql("CREATE STREAM '2' INTO completed WITH (site = '12', start = 'earliest')");
+
+        runWithInput(input, "ingest", "completed", "--all-streams", "--close").assertSuccess();
+
+        assertThat(readRecord("completed")).isEqualTo("1,11,10 2,12,20");
+    }
+
+    @Test
+    void aLateRowIsRejectedAgainAfterAChangeOfTheClockSkew() throws Exception {
+        createTable("late", 1);
+        Path file = writeFile("1,1,10");
+        try (CommandProcess agent =
+                startFollowing("late", file, "--max-lag=100ms", "--max-disorder=1s", "--on-error=skip")) {
+            appendText(file, formatTime(0.5) + ",1,5\n" + getTimeAfter(3) + ",1,20\n");
+            agent.waitForOutput("acknowledged 2|line 4");
+        }
+        executeSql("ALTER TABLE late SET (max_clock_skew = '7m')");
+
+        try (CommandProcess agent =
+                startFollowing("late", file, "--max-lag=100ms", "--max-disorder=1s", "--on-error=skip")) {
+            assertThat(agent.waitForOutput("error.*|line 3.*\n").group()).contains("an earlier run has");
+        }
+    }
+
+    @Test
+    void aRaisedClockSkewAdmitsOnlyTheRowsWhoseSpanIsOpen() {
+        createTable("ahead", 1);
+        executeSql("ALTER TABLE ahead SET (max_clock_skew = '1m')");
+        String input = formatRows("1,1,10") + getTimeAfter(3600) + ",1,20\n" + getTimeAfter(7200) + ",1,30\n";
+        runWithInput(input, "ingest", "ahead", "--on-error=skip").assertSuccess();
+        executeSql("ALTER TABLE ahead SET (max_clock_skew = 'unlimited')");
+        runWithInput("", "ingest", "ahead", "--until", getTimeAfter(5400)).assertSuccess();
+
+        runWithInput(input, "ingest", "ahead", "--on-error=skip").assertSuccess();
+        runWithInput(input, "ingest", "ahead", "--on-error=skip", "--close").assertSuccess();
+
+        assertThat(readRecord("ahead")).isEqualTo("1,11,10 1,11,30");
+    }
+
+    private static Instant getTimeAfter(int seconds) {
+        return Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.MILLIS);
+    }
+
+    private static void executeSql(String sql) {
+        runCommand("sql", "-e", sql).assertSuccess();
+    }
+}
