@@ -42,8 +42,26 @@ def test_nullable_integers_keep_every_digit(client: Client, kind: str) -> None:
 @pytest.mark.parametrize("column_type", ["BIGINT", "DECIMAL(18, 0)", "VARCHAR"])
 def test_integer_that_pandas_has_rounded_is_refused(client: Client, column_type: str) -> None:
     writer = create_table(client, f"rounded_{column_type[:3].lower()}", f"id {column_type}")
+    frame = pd.DataFrame({"ts": TIMES, "id": [SOURCE_ID, None]})
     with pytest.raises(AustralisError, match="Int64"):
-        writer.send_rows(pd.DataFrame({"ts": TIMES, "id": [SOURCE_ID, None]}))
+        writer.send_rows(frame)
+    with pytest.raises(AustralisError, match="Int64"):
+        writer.send_rows([{"ts": TIMES[0], "id": frame["id"][0]}])
+    with pytest.raises(AustralisError, match="Int64"):
+        writer.send_rows(frame.astype({"id": "category"}))
+
+
+def test_generator_may_reuse_one_dict(client: Client) -> None:
+    def update_row() -> Iterator[dict[str, Any]]:
+        row: dict[str, Any] = {}
+        for values in generate_rows():
+            row.update(values)
+            yield row
+
+    writer = create_table(client, "reused_dict", "id BIGINT")
+    writer.send_rows(update_row())
+    writer.close_streams()
+    assert [row["id"] for row in read_values(client, "reused_dict_all")] == [0, 1, 2]
 
 
 def test_nan_of_a_nullable_dtype_is_null(client: Client) -> None:

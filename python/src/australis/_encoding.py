@@ -36,7 +36,7 @@ def convert_to_frame(table: TableDescription, rows: Rows) -> pd.DataFrame:
         raise AustralisError("invalid", "rows is one mapping; pass a list of mappings or a DataFrame")
     else:
         # An inferred dtype would round the large integers of a column that has a None.
-        frame = pd.DataFrame([_replace_masked_values(row) for row in rows], dtype=object)
+        frame = pd.DataFrame([copy_row(row) for row in rows], dtype=object)
     names = {column.name.lower(): column.name for column in table.columns}
     index_names = [name for name in frame.index.names if str(name).lower() in names and name not in frame.columns]
     if index_names:
@@ -80,8 +80,8 @@ def _parse_times(values: "pd.Series[Any]") -> "pd.Series[Any]":
     return pd.Series(times, index=values.index, name=values.name)
 
 
-def _replace_masked_values(row: Mapping[str, Any]) -> dict[str, Any]:
-    """Replace each masked scalar of NumPy or astropy by None, or by its value if its mask is not set."""
+def copy_row(row: Mapping[str, Any]) -> dict[str, Any]:
+    """Return a copy in which each masked scalar of NumPy or astropy is None, or its value if its mask is not set."""
     values = dict(row)
     for name, value in values.items():
         if isinstance(value, np.ndarray) and value.ndim == 0 and hasattr(value, "mask"):
@@ -121,7 +121,7 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
         times = convert_to_times(values)
         return _pack_array("timestamp", times.to_numpy().astype("<i8"), times)
     needs_digits = column.kind not in ("DOUBLE", "REAL")
-    if needs_digits and values.dtype.kind == "f" and (values.abs() >= _FIRST_AMBIGUOUS_FLOAT).any():
+    if needs_digits and _has_ambiguous_float(values):
         raise AustralisError(
             "invalid", f"column {column.name!r}: a float of 2**53 or more has lost digits; use the dtype Int64"
         )
@@ -135,6 +135,15 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
         None if is_null else _format_value(column, value)
         for value, is_null in zip(values.tolist(), values.isna().tolist(), strict=True)
     ]
+
+
+def _has_ambiguous_float(values: "pd.Series[Any]") -> bool:
+    if values.dtype.kind == "O":
+        return any(
+            isinstance(value, float | np.floating) and abs(float(value)) >= _FIRST_AMBIGUOUS_FLOAT
+            for value in values.tolist()
+        )
+    return values.dtype.kind == "f" and bool((values.abs() >= _FIRST_AMBIGUOUS_FLOAT).any())
 
 
 def _pack_array(encoding: str, array: np.ndarray[Any, Any], values: "pd.Series[Any]") -> JsonObject:

@@ -5,7 +5,7 @@ from typing import Any
 
 import pandas as pd
 
-from australis._encoding import ConvertibleTable, Rows
+from australis._encoding import ConvertibleTable, Rows, copy_row
 from australis._errors import AustralisError
 
 
@@ -19,11 +19,12 @@ class IteratorBuffer:
 
     def read_rows(self, rows: Rows) -> Rows:
         """Return all rows of `rows`, including those that a failed call has consumed, or raise if they are unknown."""
-        if isinstance(rows, Sequence | ValuesView | pd.DataFrame | ConvertibleTable):
+        if isinstance(rows, Sequence | ValuesView | Mapping | pd.DataFrame | ConvertibleTable):
             return rows
         if self._source is None or self._rows == []:
             self._source, self._rows = rows, None
-            self._rows = list(rows)
+            # A generator may yield one mapping repeatedly, with other values each time.
+            self._rows = [copy_row(row) for row in rows]
         elif rows is self._source and self._rows is not None:
             # An iterator that yields again may have been rewound or extended.
             failed_rows, self._rows = self._rows, None
