@@ -167,9 +167,6 @@ final class HostedPartition implements Member.Listener {
         long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(retentionStart);
-
-        if (member.getEntry().listHolders().size() > 1) {
-            store.removeDamagedEntries();
-        }
+        store.removeDamagedEntries();
     }
 }
