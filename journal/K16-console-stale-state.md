@@ -1,10 +1,15 @@
-# K16: the console shows stale state and wrong causes
+# K16: the console showed stale state and wrong causes
 
-Status: open
+Status: fixed
 
-- **Found by** an earlier review of the project.
-- **Symptom.** The badge trails the status events by up to 8 s. Rows over 30 s old are not shown. A failed script does not list what took effect. A stream without a source, or
-  with uncommitted rows, can have the wrong cause. Six query tabs on one node freeze each other.
-- **Cause.** The badge follows polling. The page asks for 30 s of the record. An error response has no results. A browser opens six connections to one host.
-- **Fix.** Two parts are fixed: a silent node dims the page, and the plot prefers exact column names. The rest has not been attempted.
-- **Test.** `display.test.js`, whose test of the badge is expected to fail.
+Known from an earlier review of the project.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| The badge trailed the status events by up to 8 s. | It followed polling. | It follows the subscription. | `display.test.js` |
+| Rows over 30 s old were not shown. | The page asked for 30 s of the record. | It reads further back. | `display.test.js` |
+| Six query tabs on one node froze each other. | A browser opens six connections to one host. | The tabs take turns at three subscriptions. | `display.test.js` |
+| A stream without a source, or with uncommitted rows, could have the wrong cause. | The node's diagnosis. | The status reports `source_down`. | `QueryStatusTest` |
+| A failed script did not say what took effect. | An error response has no results. | The message names those statements, so every client shows it. | `AdminServiceTest` |
+
+A silent node also dims the page, and the plot prefers exact column names.

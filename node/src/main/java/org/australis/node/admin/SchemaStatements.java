@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs consecutive statements that create or drop tables, views and queries as one transaction. */
 final class SchemaStatements {
     /** The results of the statements that succeeded, and the error of the next one, if any. */
-    private record Outcome(
-            List<StatementResult> results, @Nullable RuntimeException error) {}
+    record Outcome(List<StatementResult> results, @Nullable RuntimeException error) {}
 
     private final Endpoint endpoint;
     private final DraftCommitter committer;
@@ -40,8 +39,8 @@ final class SchemaStatements {
         this.replacer = new QueryReplacer(endpoint, catalog, statusFetcher);
     }
 
-    /** Commits the statements up to the first error, and then fails with that error. */
-    CompletableFuture<List<StatementResult>> executeStatements(List<Statement> statements, ScriptGuard guard) {
+    /** Commits the statements up to the first error. */
+    CompletableFuture<Outcome> executeStatements(List<Statement> statements, ScriptGuard guard) {
         List<StartOption> starts = statements.stream()
                 .filter(Statement.CreateQuery.class::isInstance)
                 .map(statement -> ((Statement.CreateQuery) statement).options().start())
@@ -53,22 +52,18 @@ final class SchemaStatements {
                                 .map(ClusterConfig.Node::name)
                                 .toList());
         return guard.commitDraft(committer, statements, draft -> {
-                    if (statements.getFirst() instanceof Statement.CreateQuery query && query.orReplace()) {
-                        QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, query.name());
-                        if (existing != null && !existing.dropped()) {
-                            return probe.thenCompose(unreachableNodes ->
-                                            replacer.replaceQuery(query, existing, draft, unreachableNodes))
-                                    .thenApply(message ->
-                                            new Outcome(List.of(StatementResults.createMessage(message)), null));
-                        }
-                    }
-                    return InputTimes.fetch(streams, draft.getSnapshot(), starts)
-                            .thenCompose(inputTimes -> probe.thenCompose(unreachableNodes -> endpoint.scheduler()
-                                    .offload(() -> applyStatements(statements, draft, inputTimes, unreachableNodes))));
-                })
-                .thenCompose(outcome -> outcome.error() == null
-                        ? CompletableFuture.completedFuture(outcome.results())
-                        : CompletableFuture.failedFuture(outcome.error()));
+            if (statements.getFirst() instanceof Statement.CreateQuery query && query.orReplace()) {
+                QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, query.name());
+                if (existing != null && !existing.dropped()) {
+                    return probe.thenCompose(
+                                    unreachableNodes -> replacer.replaceQuery(query, existing, draft, unreachableNodes))
+                            .thenApply(message -> new Outcome(List.of(StatementResults.createMessage(message)), null));
+                }
+            }
+            return InputTimes.fetch(streams, draft.getSnapshot(), starts)
+                    .thenCompose(inputTimes -> probe.thenCompose(unreachableNodes -> endpoint.scheduler()
+                            .offload(() -> applyStatements(statements, draft, inputTimes, unreachableNodes))));
+        });
     }
 
     private Outcome applyStatements(

@@ -81,9 +81,24 @@ final class ScriptRunner {
                 : CompletableFuture.completedFuture(true);
         return baseline.thenCompose(_ -> {
             CompletableFuture<SqlResponse> response = new CompletableFuture<>();
-            runFrom(statements, guard, new ArrayList<>(), 0, response);
-            return response;
+            List<StatementResult> results = new ArrayList<>();
+            runFrom(statements, guard, results, 0, response);
+            return response.exceptionallyCompose(
+                    error -> CompletableFuture.failedFuture(describeAppliedPrefix(error, statements, results.size())));
         });
+    }
+
+    /** Adds to {@code error} that the first {@code appliedCount} statements have taken effect, unless they only read. */
+    private static Throwable describeAppliedPrefix(Throwable error, List<Statement> statements, int appliedCount) {
+        if (!(error instanceof AustralisException cause)
+                || statements.subList(0, appliedCount).stream().allMatch(ScriptRunner::isReadOnly)) {
+            return error;
+        }
+        return new AustralisException(
+                cause.code(),
+                cause.getMessage() + "; the " + (appliedCount == 1 ? "statement" : appliedCount + " statements")
+                        + " before " + statements.get(appliedCount).position() + " took effect",
+                error);
     }
 
     private void runFrom(
@@ -112,7 +127,7 @@ final class ScriptRunner {
         }
         List<Statement> group = statements.subList(0, groupSize);
         Futures.addCallbacks(
-                awaitMeasurements(group).thenCompose(ready -> runGroup(group, guard)),
+                awaitMeasurements(group).thenCompose(ready -> runGroup(group, guard, results)),
                 groupResults -> {
                     results.addAll(groupResults);
                     endpoint.scheduler()
@@ -129,7 +144,9 @@ final class ScriptRunner {
                                 : error));
     }
 
-    private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group, ScriptGuard guard) {
+    /** Returns one result per statement. If only a prefix takes effect, adds its results to {@code scriptResults} and fails. */
+    private CompletableFuture<List<StatementResult>> runGroup(
+            List<Statement> group, ScriptGuard guard, List<StatementResult> scriptResults) {
         StreamStatements streamStatements =
                 new StreamStatements(endpoint.config(), catalog, streams.withCallerCheck(guard.getCallerCheck()));
         return switch (group.getFirst()) {
@@ -151,7 +168,15 @@ final class ScriptRunner {
                 readCatalog(snapshot -> StatementResults.createPlan(
                         new QueryCreator(new CatalogDraft(snapshot), endpoint.config(), Set.of())
                                 .explainSelect(explain)));
-            default -> schemaStatements.executeStatements(group, guard);
+            default ->
+                schemaStatements.executeStatements(group, guard).thenApply(outcome -> {
+                    RuntimeException error = outcome.error();
+                    if (error != null) {
+                        scriptResults.addAll(outcome.results());
+                        throw error;
+                    }
+                    return outcome.results();
+                });
         };
     }
 
@@ -189,6 +214,12 @@ final class ScriptRunner {
             return alter.table().equals(nextAlter.table()) && alter.action() == nextAlter.action();
         }
         return isSchemaChange(first) && isSchemaChange(next) && !isReplacement(first) && !isReplacement(next);
+    }
+
+    private static boolean isReadOnly(Statement statement) {
+        return statement instanceof Statement.Show
+                || statement instanceof Statement.ExplainQuery
+                || statement instanceof Statement.ExplainSelect;
     }
 
     private static boolean isReplacement(Statement statement) {

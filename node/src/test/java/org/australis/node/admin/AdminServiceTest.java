@@ -50,8 +50,21 @@ class AdminServiceTest {
     void scriptRunsUpToItsFirstError() {
         assertThatThrownBy(() -> cluster.executeSql(
                         CREATE_TABLE + "\n" + CREATE_TABLE + "\nCREATE REFERENCE TABLE later (x INT)"))
-                .hasMessage("line 2, column 1: a table or view named 'events' already exists");
+                .hasMessage("line 2, column 1: a table or view named 'events' already exists;"
+                        + " the statement before line 2, column 1 took effect");
         assertThat(cluster.listFirstColumn("SHOW TABLES")).containsExactly("events");
+    }
+
+    @Test
+    void errorInAGroupOfStreamStatementsNamesTheStatementsBeforeTheGroup() {
+        assertThatThrownBy(() -> cluster.executeSql(CREATE_TABLE + "\nCREATE REFERENCE TABLE names (x INT);"
+                        + "\nCREATE STREAM '1' INTO events WITH (site = '1', region = 'r01');"
+                        + "\nCREATE STREAM '2' INTO events WITH (site = '2', region = 'unknown')"))
+                .hasMessageStartingWith("line 4, column 1: ")
+                .hasMessageEndingWith("; the 2 statements before line 3, column 1 took effect");
+        assertThat(cluster.listFirstColumn("SHOW STREAMS")).isEmpty();
+        assertThatThrownBy(() -> cluster.executeSql("SHOW TABLES; " + CREATE_TABLE))
+                .hasMessageEndingWith("already exists");
     }
 
     @Test
