@@ -70,13 +70,23 @@ class AlertStore:
             else:
                 changes = self._lifecycle.apply_tentative(event)
             batch = {"changes": changes, "stable": is_stable, "missing": event.get("missing", [])}
-            if self._state_file:
-                self._database.execute("REPLACE INTO outbox (rowid, json) VALUES (1, ?)", [json.dumps(batch)])
-                self._database.execute("UPDATE subscription SET frontier = ?, acknowledged_count = 0", [self.frontier])
+            self._store_batch(batch)
+        yield from self._deliver_batch(batch, 0)
+
+    def withdraw_open_alerts(self) -> Iterator[Alert]:
+        """Like `deliver_event`, for the end of a dropped query's record."""
+        with self._database:
+            batch = {"changes": self._lifecycle.withdraw_open_alerts(), "stable": True, "missing": []}
+            self._store_batch(batch)
         yield from self._deliver_batch(batch, 0)
 
     def close(self) -> None:
         self._database.close()
+
+    def _store_batch(self, batch: JsonObject) -> None:
+        if self._state_file:
+            self._database.execute("REPLACE INTO outbox (rowid, json) VALUES (1, ?)", [json.dumps(batch)])
+            self._database.execute("UPDATE subscription SET frontier = ?, acknowledged_count = 0", [self.frontier])
 
     def _deliver_batch(self, batch: JsonObject, acknowledged_count: int) -> Iterator[Alert]:
         changes = batch["changes"][acknowledged_count:]

@@ -19,7 +19,7 @@ from australis._errors import AustralisError
 from australis._events import Alert, Event, decode_event
 from australis._record import convert_to_astropy, fetch_stable_frontier, read_stable_frame
 from australis._schema import QueryDescription, TableDescription, parse_columns, parse_query_description
-from australis._subscription import format_query_path, read_events
+from australis._subscription import format_query_path, is_end_of_dropped_record, read_events
 from australis._time import BEGINNING, END, TimeLike, convert_to_nanoseconds
 from australis._transport import Transport
 from australis._writer import Writer
@@ -120,9 +120,14 @@ class Client:
             closing(read_events(self._transport, description, store.frontier, end)) as events,
         ):
             yield from store.deliver_pending()
-            for event in events:
-                is_last = convert_to_nanoseconds(event.get("to"), END) == end
-                yield from store.deliver_event(event, 0 if is_last else delay_nanoseconds)
+            try:
+                for event in events:
+                    is_last = convert_to_nanoseconds(event.get("to"), END) == end
+                    yield from store.deliver_event(event, 0 if is_last else delay_nanoseconds)
+            except AustralisError as error:
+                if is_end_of_dropped_record(error):
+                    yield from store.withdraw_open_alerts()
+                raise
 
     def read_dataframe(
         self, query: str, *, start: TimeLike | None = None, until: TimeLike | None = None

@@ -54,14 +54,14 @@ class Lifecycle:
         self._database.execute("DELETE FROM tentative_rows WHERE time < ?", [frontier])
         # An open alert has the time of its latest tentative row, so one before the frontier has no such row left.
         cutoff = END if frontier == END else max(BEGINNING, frontier - withdrawal_delay_nanoseconds)
-        withdrawn = self._database.execute(
-            "SELECT id, json FROM open_alerts WHERE time < ? ORDER BY time, id", [cutoff]
-        ).fetchall()
-        self._database.execute("DELETE FROM open_alerts WHERE time < ?", [cutoff])
         self._matcher.evict_alerts(cutoff)
-        changes.extend(("withdrawn", json.loads(text)) for _, text in withdrawn)
-        self._log_closures([*confirmed_ids.items(), *((alert_id, False) for alert_id, _ in withdrawn)])
-        return changes
+        self._log_closures(list(confirmed_ids.items()))
+        return changes + self._withdraw_alerts_before(cutoff)
+
+    def withdraw_open_alerts(self) -> list[Change]:
+        """Apply the end of a dropped query's record."""
+        self._database.execute("DELETE FROM tentative_rows")
+        return self._withdraw_alerts_before(END)
 
     def apply_tentative(self, event: JsonObject) -> list[Change]:
         """Return the changes. If the event has several versions, a change's row has the `missing` of its version."""
@@ -86,6 +86,14 @@ class Lifecycle:
             if (row["id"], row["time"]) in missing_by_key:
                 row["missing"] = missing_by_key[row["id"], row["time"]]
         return changes
+
+    def _withdraw_alerts_before(self, cutoff: int) -> list[Change]:
+        withdrawn = self._database.execute(
+            "SELECT id, json FROM open_alerts WHERE time < ? ORDER BY time, id", [cutoff]
+        ).fetchall()
+        self._database.execute("DELETE FROM open_alerts WHERE time < ?", [cutoff])
+        self._log_closures([(alert_id, False) for alert_id, _ in withdrawn])
+        return [("withdrawn", json.loads(text)) for _, text in withdrawn]
 
     def _update_open_alert(self, alert_id: int) -> Change | None:
         latest = self._database.execute(

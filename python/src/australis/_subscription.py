@@ -25,6 +25,11 @@ def format_query_path(query: str) -> str:
     return f"/v1/queries/{quote(query, safe='')}"
 
 
+def is_end_of_dropped_record(error: AustralisError) -> bool:
+    """Return whether `error` follows the last stable event of a dropped query. A purge has another code."""
+    return error.code == "conflict" and error.message.endswith(" was dropped")
+
+
 def read_events(
     transport: Transport, query: QueryDescription, start: int, until: int, timeout: float = math.inf
 ) -> Generator[JsonObject, None, None]:

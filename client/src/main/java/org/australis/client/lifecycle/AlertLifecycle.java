@@ -139,6 +139,18 @@ public final class AlertLifecycle {
         };
     }
 
+    /** Applies the end of a dropped query's record. The frontier stays, so a resumed subscription reports the drop again. */
+    public List<AlertChange> withdrawOpenAlerts() {
+        for (long id : tentativeRows.removeSpan(Timestamps.BEGINNING, Timestamps.END)) {
+            scheduleWithdrawalIfAbsent(id);
+        }
+        List<AlertChange> changes = new ArrayList<>();
+        while (!withdrawalCandidates.isEmpty()) {
+            changes.add(closeAlert(AlertChange.Type.WITHDRAWN, withdrawalCandidates.first()));
+        }
+        return changes;
+    }
+
     private List<AlertChange> applyStable(QueryEvent.Stable event, long withdrawalDelayNanos) {
         List<AlertChange> changes = new ArrayList<>();
         for (AlertRow row : identifyRows(event.rows())) {

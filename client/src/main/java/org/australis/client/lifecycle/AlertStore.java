@@ -30,7 +30,8 @@ final class AlertStore implements AutoCloseable {
         /** Replaces the snapshot until the query is known. */
         START,
         ACTION_BEGIN,
-        ACTION_END
+        ACTION_END,
+        DROP
     }
 
     private final ArrayDeque<AlertChange> pendingChanges = new ArrayDeque<>();
@@ -99,6 +100,15 @@ final class AlertStore implements AutoCloseable {
             file.appendRecord(encodeTentative(tentative, !changes.isEmpty()));
         }
         pendingChanges.addAll(changes);
+    }
+
+    /** Like {@link #applyEvent}, for the end of a dropped query's record. Returns whether any alert was open. */
+    boolean withdrawOpenAlerts() {
+        List<AlertChange> changes = getLifecycle().withdrawOpenAlerts();
+        if (file != null) {
+            file.appendRecord(createRecord(RecordType.DROP));
+        }
+        return pendingChanges.addAll(changes);
     }
 
     List<AlertChange> listPendingChanges() {
@@ -185,6 +195,7 @@ final class AlertStore implements AutoCloseable {
                 removePendingChanges(1);
             }
             case ACTION_END -> unfinishedAction = null;
+            case DROP -> pendingChanges.addAll(getLifecycle().withdrawOpenAlerts());
             case ACKNOWLEDGEMENT -> removePendingChanges(reader.readInt());
         }
     }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.QuerySubscription;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
@@ -62,7 +63,7 @@ public final class AlertSubscriber implements AutoCloseable {
                 changes = store.listPendingChanges();
             }
         }
-        return changes;
+        return store.listPendingChanges();
     }
 
     /**
@@ -99,12 +100,18 @@ public final class AlertSubscriber implements AutoCloseable {
         }
     }
 
+    /** At the end of a dropped query's record, returns false if that withdraws alerts. The next call then throws. */
     private boolean waitForEvent() {
         try {
             return subscriber.hasNext();
         } catch (AustralisException error) {
             if (error.code() == AustralisException.Code.NOT_FOUND) {
                 store.discardStart();
+            } else if (QuerySubscription.isEndOfDroppedRecord(error) && store.findQuery() != null) {
+                store.bindQuery(subscriber.getQuery());
+                if (store.withdrawOpenAlerts()) {
+                    return false;
+                }
             }
             throw error;
         }

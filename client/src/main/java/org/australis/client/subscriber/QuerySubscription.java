@@ -108,6 +108,12 @@ public final class QuerySubscription {
         storage.delete(SPOOL_ROOT);
     }
 
+    /** Returns whether {@code error} follows the last stable event of a dropped query. A purge has another code. */
+    public static boolean isEndOfDroppedRecord(AustralisException error) {
+        return error.code() == AustralisException.Code.CONFLICT
+                && String.valueOf(error.getMessage()).endsWith(" was dropped");
+    }
+
     /** Stops the events after the current few. Nothing accumulates: the replicas are read again after {@link #resume}. */
     public void pause() {
         isPauseRequested = true;

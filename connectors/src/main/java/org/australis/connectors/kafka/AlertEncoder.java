@@ -74,6 +74,18 @@ final class AlertEncoder implements EventEncoder {
     }
 
     @Override
+    public List<Message> encodeDrop(QueryDescription query) {
+        if (lifecycle == null) {
+            return List.of();
+        }
+        // An update holds only events, so the next entry must be a snapshot.
+        remainingUpdateBytes = 0;
+        return lifecycle.withdrawOpenAlerts().stream()
+                .map(change -> encodeChange(query, change, convertType(change.type())))
+                .toList();
+    }
+
+    @Override
     public StateEntry saveState() {
         if (lifecycle == null) {
             return new StateEntry(

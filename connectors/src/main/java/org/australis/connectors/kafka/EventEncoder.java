@@ -17,6 +17,11 @@ interface EventEncoder {
 
     List<Message> encodeEvent(QueryDescription query, QueryEvent event);
 
+    /** Returns the records for the end of a dropped query's record. */
+    default List<Message> encodeDrop(QueryDescription query) {
+        return List.of();
+    }
+
     /** Returns the entry that covers the events since the last call. */
     StateEntry saveState();
 }

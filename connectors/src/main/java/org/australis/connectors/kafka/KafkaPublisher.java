@@ -17,9 +17,11 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.QuerySubscription;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes a query's output exactly once: each transaction has some records, and the state from which to resume after them. */
@@ -111,9 +113,16 @@ public final class KafkaPublisher {
         try {
             publishEvents(producer, encoder);
         } catch (AustralisException exception) {
-            if (!String.valueOf(exception.getMessage()).endsWith(" was dropped")
-                    || client.describeQuery(output.query()).firstId() != stateTopic.getFirstId()) {
+            if (!QuerySubscription.isEndOfDroppedRecord(exception)) {
                 throw exception;
+            }
+            QueryDescription query = client.describeQuery(output.query());
+            if (query.firstId() != stateTopic.getFirstId()) {
+                throw exception;
+            }
+            List<EventEncoder.Message> records = encoder.encodeDrop(query);
+            if (!records.isEmpty()) {
+                commitRecords(producer, records, encoder.saveState(), false);
             }
         }
     }

@@ -70,6 +70,20 @@ class AlertEncoderTest {
     }
 
     @Test
+    void aDropRetractsEachOpenAlertOnce() {
+        publishEvent(new QueryEvent.Stable(
+                0, 10, createRows(0, 9, IntStream.range(100, 1000).toArray())));
+        publishEvent(new QueryEvent.Tentative(10, 20, createRows(10, 7, 1, 2), List.of()));
+        assertThat(encoder.encodeDrop(QUERY)).hasSize(2);
+        EventEncoder.StateEntry entry = encoder.saveState();
+        assertThat(entry.index()).isZero();
+
+        encoder = new AlertEncoder(0, 0, List.of(entry.bytes()));
+        assertThat(encoder.getResumeTime()).isEqualTo(10);
+        assertThat(encoder.encodeDrop(QUERY)).isEmpty();
+    }
+
+    @Test
     void savedStateGrowsLinearlyWithTheAlerts() {
         int alertCount = 5000;
         for (int index = 0; index < alertCount; index++) {
