@@ -7,6 +7,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.Map;
+import org.australis.core.io.Storage;
 import org.australis.testkit.FileLoss;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
@@ -50,6 +51,33 @@ class DamagedEntryTest {
         members.get(1).getDisk().corruptFile(listChunks(members.get(1)).get(1), 9000);
         members.forEach(SimulatedProcess::restart);
         world.runFor(60 * SECOND);
+
+        assertThat(members)
+                .allMatch(member -> cluster.findView(member.getName()).getRetainedFrom() == BEGINNING);
+        site.finishAndVerify();
+    }
+
+    @Test
+    void chunkFromABackupFillsTheGapsOfAllMembers() {
+        SimulatedProcess restored = members.getFirst();
+        String path = listChunks(restored).get(1);
+        byte[] backup = new byte[(int) restored.getDisk().getFileSize(path)];
+        restored.getEnvironment().storage().open(path).read(0, backup, 0, backup.length);
+        for (SimulatedProcess member : members) {
+            member.getDisk().corruptFile(listChunks(member).get(1), 3000);
+            member.getDisk().corruptFile(listChunks(member).get(1), 9000);
+            member.restart();
+        }
+        world.runFor(60 * SECOND);
+        assertThat(members)
+                .allMatch(member -> cluster.findView(member.getName()).getRetainedFrom() > BEGINNING);
+
+        Storage.File file = restored.getEnvironment().storage().open(path);
+        restored.crash();
+        file.truncate(0);
+        file.append(backup, 0, backup.length);
+        restored.restart();
+        world.runFor(30 * SECOND);
 
         assertThat(members)
                 .allMatch(member -> cluster.findView(member.getName()).getRetainedFrom() == BEGINNING);

@@ -2,6 +2,7 @@ package org.australis.ingest.log;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -10,6 +11,7 @@ import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.SyncedRange;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 
 /** The files of one log. */
@@ -78,6 +80,7 @@ final class ChunkDirectory {
                     chunks.addAll(adoptRuns(runs));
                 }
             }
+            removeOverlaps(chunks);
         } catch (AustralisException | UncheckedIOException exception) {
             chunks.forEach(Chunk::unload);
             throw exception;
@@ -85,10 +88,43 @@ final class ChunkDirectory {
         return chunks;
     }
 
+    /**
+     * Replaces each chunk that overlaps later ones by those of its entries that fill their gaps. It is from a backup, or was
+     * trimmed before a power loss. It never extends the log, since its last entries may have been truncated since.
+     */
+    private void removeOverlaps(List<Chunk> chunks) {
+        SpanSet laterIndexes = new SpanSet();
+        for (Chunk chunk : List.copyOf(chunks).reversed()) {
+            long firstIndex = chunk.getFirstIndex();
+            long endIndex = chunk.getEndIndex();
+            if (firstIndex == endIndex) {
+                continue;
+            }
+            if (!laterIndexes.intersect(firstIndex, endIndex).isEmpty()) {
+                List<Chunk> runs = splitChunk(
+                        chunk,
+                        AustralisException.corrupt(
+                                "it overlaps later chunks; the entries that they lack stay in the log"),
+                        laterIndexes);
+                chunks.remove(chunk);
+                // A run may have replaced the file of an empty chunk.
+                runs.forEach(run -> chunks.removeIf(other -> other.getFirstIndex() == run.getFirstIndex()));
+                chunks.addAll(runs);
+            }
+            laterIndexes.add(firstIndex, laterIndexes.isEmpty() ? Long.MAX_VALUE : endIndex);
+        }
+        chunks.sort(Comparator.comparingLong(Chunk::getFirstIndex));
+    }
+
     /** Replaces a sealed and damaged chunk by unsynced chunks of its intact entries. On a full disk it throws, and changes nothing. */
     List<Chunk> splitChunk(Chunk chunk, AustralisException damage) {
-        List<Chunk> runs = createSalvage(chunk.getPath(), chunk.getEndIndex() - 1)
-                .copyRuns(chunk.getFirstIndex(), chunk.getPriorRowsEnd(), chunk.computeRowsEnd());
+        return splitChunk(chunk, damage, new SpanSet());
+    }
+
+    private List<Chunk> splitChunk(Chunk chunk, AustralisException damage, SpanSet omittedIndexes) {
+        ChunkSalvage salvage = createSalvage(chunk.getPath(), chunk.getEndIndex() - 1);
+        salvage.omitEntries(omittedIndexes);
+        List<Chunk> runs = salvage.copyRuns(chunk.getFirstIndex(), chunk.getPriorRowsEnd(), chunk.computeRowsEnd());
         chunk.unload();
         RecordFile.quarantineFile(storage, chunk.getPath(), damage);
         return adoptRuns(runs);

@@ -9,6 +9,7 @@ import java.util.function.LongFunction;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class ChunkSalvage {
     private final RecordFile source;
     private final LongFunction<String> targetPaths;
     private final long checkpointIndex;
+    private SpanSet omittedIndexes = new SpanSet();
     private final List<Chunk> runs = new ArrayList<>();
     private @Nullable Chunk currentRun;
     private long sourceFirstIndex;
@@ -38,6 +40,11 @@ final class ChunkSalvage {
         this.source = source;
         this.targetPaths = targetPaths;
         this.checkpointIndex = checkpointIndex;
+    }
+
+    /** Leaves out the entries that other chunks hold. */
+    void omitEntries(SpanSet indexes) {
+        omittedIndexes = indexes;
     }
 
     /**
@@ -143,11 +150,15 @@ final class ChunkSalvage {
     }
 
     private void appendEntry(EncodedEntry entry) {
-        if (currentRun == null) {
-            currentRun = Chunk.create(storage, targetPaths.apply(nextIndex), nextIndex, rowsEnd);
-            runs.add(currentRun);
+        if (omittedIndexes.contains(nextIndex, nextIndex + 1)) {
+            currentRun = null;
+        } else {
+            if (currentRun == null) {
+                currentRun = Chunk.create(storage, targetPaths.apply(nextIndex), nextIndex, rowsEnd);
+                runs.add(currentRun);
+            }
+            currentRun.append(entry);
         }
-        currentRun.append(entry);
         nextIndex++;
         if (entry.entry() instanceof LogEntry.Segment segment) {
             rowsEnd = Math.max(rowsEnd, segment.rowsEnd());

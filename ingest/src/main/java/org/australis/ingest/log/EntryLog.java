@@ -460,12 +460,6 @@ public final class EntryLog {
     }
 
     private void addRecoveredChunk(Chunk chunk) {
-        // Only a trimmed chunk that a power loss brought back can overlap its successor.
-        while (!chunks.isEmpty() && chunks.lastEntry().getValue().getEndIndex() > chunk.getFirstIndex()) {
-            Chunk overlapping = chunks.pollLastEntry().getValue();
-            loadedChunks.remove(overlapping);
-            directory.deleteChunk(overlapping);
-        }
         if (!chunks.isEmpty()) {
             sealChunk(chunks.lastEntry().getValue());
         }
