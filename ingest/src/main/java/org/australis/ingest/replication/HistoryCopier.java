@@ -54,6 +54,9 @@ final class HistoryCopier implements PeerSession.Handler {
     private long retentionStart = Timestamps.BEGINNING;
     private long chunkEndIndex;
     private long deadlineNanos;
+    /** The longest wait for a message. One entry can take any time on a slow link, so each expiry doubles it. */
+    private long messageTimeoutNanos;
+
     private boolean storing;
     private boolean closed;
 
@@ -61,6 +64,7 @@ final class HistoryCopier implements PeerSession.Handler {
         this.replica = replica;
         log = replica.store.getLog();
         temporaryPath = directory + "/history.tmp";
+        messageTimeoutNanos = replica.timeouts.getStallNanos();
     }
 
     /** Rows before {@code time} are not needed. */
@@ -90,6 +94,9 @@ final class HistoryCopier implements PeerSession.Handler {
         if (createRequest().gaps().isEmpty() || !replica.isMember() || replica.getDiskSpace() != DiskSpace.AMPLE) {
             disconnect();
         } else if (replica.getObserverNanos() >= deadlineNanos) {
+            if (session != null && session.isOpen()) {
+                messageTimeoutNanos *= 2;
+            }
             connectToNextHolder();
         }
     }
@@ -101,6 +108,7 @@ final class HistoryCopier implements PeerSession.Handler {
 
     @Override
     public void onOpen() {
+        deadlineNanos = replica.getObserverNanos() + messageTimeoutNanos;
         gapIndex = request.gaps().size() - 1;
         requestChunk();
     }
@@ -121,7 +129,7 @@ final class HistoryCopier implements PeerSession.Handler {
     }
 
     private void handleMessage(PeerMessage message) {
-        deadlineNanos = replica.getObserverNanos() + replica.timeouts.getStallNanos();
+        deadlineNanos = replica.getObserverNanos() + messageTimeoutNanos;
         if (message instanceof PeerMessage.HistoryStart start) {
             chunkEndIndex = start.endIndex();
             chunk = Chunk.create(replica.endpoint.storage(), temporaryPath, start.firstIndex(), start.priorRowsEnd());
@@ -225,6 +233,7 @@ final class HistoryCopier implements PeerSession.Handler {
             disconnect();
             triedHolders.clear();
             deadlineNanos = 0;
+            messageTimeoutNanos = replica.timeouts.getStallNanos();
         } else if (gapIndex < 0) {
             finishHolder();
         } else if (session != null) {
@@ -250,7 +259,7 @@ final class HistoryCopier implements PeerSession.Handler {
 
     private void finishChunk() {
         storing = false;
-        deadlineNanos = replica.getObserverNanos() + replica.timeouts.getStallNanos();
+        deadlineNanos = replica.getObserverNanos() + messageTimeoutNanos;
         if (!closed) {
             requestChunk();
         }
@@ -260,6 +269,7 @@ final class HistoryCopier implements PeerSession.Handler {
         if (session != null) {
             session.close();
             session = null;
+            deadlineNanos = Math.min(deadlineNanos, replica.getObserverNanos() + replica.timeouts.getStallNanos());
         }
         if (chunk != null) {
             chunk.unload();
