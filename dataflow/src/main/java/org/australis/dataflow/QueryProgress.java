@@ -2,7 +2,6 @@ package org.australis.dataflow;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
@@ -18,13 +17,11 @@ import org.australis.dataflow.lane.SUnion;
  */
 final class QueryProgress implements InputProgress {
     private final SUnion union;
-    private final BooleanSupplier hasOwnInputEnded;
     private final Consumer<RuntimeException> failureListener;
     private final List<InputChannel> channels = new ArrayList<>();
 
-    QueryProgress(SUnion union, BooleanSupplier hasOwnInputEnded, Consumer<RuntimeException> failureListener) {
+    QueryProgress(SUnion union, Consumer<RuntimeException> failureListener) {
         this.union = union;
-        this.hasOwnInputEnded = hasOwnInputEnded;
         this.failureListener = failureListener;
     }
 
@@ -62,12 +59,12 @@ final class QueryProgress implements InputProgress {
                 .allMatch(channel -> channel.getStableFrontier() > frontier || channel.isReceivingBacklog());
     }
 
-    /** Returns a listener for channels whose boundaries start deadlines once the stage's own input has ended. */
+    /** Returns a listener for channels. Their deadlines close the windows of a stage whose own input is silent. */
     FeedReceiver.Listener createListener(boolean startsDeadlines) {
         return new FeedReceiver.Listener() {
             @Override
             public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
-                if (startsDeadlines && hasOwnInputEnded.getAsBoolean()) {
+                if (startsDeadlines) {
                     union.recordBoundary(segment.from(), segment.to(), originNanos);
                 }
                 union.scheduleRefresh();

@@ -15,6 +15,7 @@ import org.australis.core.time.InputProgress;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.exchange.OpenWindows;
 import org.australis.dataflow.feed.Lineage;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
@@ -22,6 +23,7 @@ import org.australis.dataflow.lane.ChannelLineage;
 import org.australis.dataflow.lane.FragmentInput;
 import org.australis.dataflow.lane.SUnion;
 import org.australis.engine.plan.LineageRole;
+import org.australis.engine.plan.OutputGrid;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
@@ -51,7 +53,10 @@ final class StageInputs implements FragmentInput {
 
     private final List<FeedReceiver> scanReceivers = new ArrayList<>();
 
-    /** Versions produce no output by themselves and can be sent far ahead, so they start no deadline and end no stall. */
+    /**
+     * Versions produce no output by themselves and can be sent far ahead, so they start no deadline and end no stall. Nor does the
+     * progress of a scan whose rows arrive through an earlier stage.
+     */
     private final Set<InputChannel> versionChannels = new HashSet<>();
 
     private final SUnion union;
@@ -81,7 +86,7 @@ final class StageInputs implements FragmentInput {
                 query.getEntry().stages().get(id.stage()).deadlineNanos(),
                 null);
         resets = new InputResets(channels, union);
-        progress = new QueryProgress(union, this::hasOwnInputEnded, failureListener);
+        progress = new QueryProgress(union, failureListener);
 
         this.failureListener = failureListener;
         factory = new ChannelFactory(endpoint, query, directory, start);
@@ -163,7 +168,9 @@ final class StageInputs implements FragmentInput {
     void poll() {
         boolean hadBusyProducer = hasBusyProducer;
         hasBusyProducer = false;
+        long dueFrontier = union.getDueFrontier();
         for (InputChannel channel : channels) {
+            channel.getReceiver().setDueFrontier(dueFrontier);
             channel.getReceiver().poll();
             hasBusyProducer |= channel.isProducerBusy();
         }
@@ -268,7 +275,7 @@ final class StageInputs implements FragmentInput {
     List<MissingInput> findStallCause() {
         boolean isKnown = true;
         List<MissingInput> causes = new ArrayList<>(emptyScans);
-        for (InputChannel channel : hasOwnInputEnded() ? progress.getChannels() : channels) {
+        for (InputChannel channel : allChannels) {
             if (channel.getStableFrontier() != Timestamps.END && !versionChannels.contains(channel)) {
                 List<MissingInput> cause = channel.getReceiver()
                         .findStallCause(query.getEntry().maxDelayNanos(), channel.describeAbsence());
@@ -401,12 +408,6 @@ final class StageInputs implements FragmentInput {
         return query.getStage(id.stage()).inputs().stream().anyMatch(QueryPlan.StageInput::scan);
     }
 
-    private boolean hasOwnInputEnded() {
-        return channels.stream()
-                .allMatch(
-                        channel -> channel.getStableFrontier() == Timestamps.END || versionChannels.contains(channel));
-    }
-
     private void addChannels(int port, QueryPlan.StageInput producer) {
         boolean hasVersions = producer.scan() && query.getEntry().plan().readsVersions(producer);
         boolean mustBeContinuous =
@@ -429,7 +430,13 @@ final class StageInputs implements FragmentInput {
             versionChannels.addAll(added);
         }
         if (producer.scan()) {
-            added.forEach(channel -> scanReceivers.add(channel.getReceiver()));
+            QueryPlan.Scan scan = query.getScan(producer.index());
+            OpenWindows windows = new OpenWindows(
+                    OutputGrid.findScanGrid(query.getEntry().plan(), scan), scan.lookback(), mustBeContinuous);
+            for (InputChannel channel : added) {
+                scanReceivers.add(channel.getReceiver());
+                channel.getReceiver().setOpenWindows(windows);
+            }
         }
     }
 
@@ -441,14 +448,19 @@ final class StageInputs implements FragmentInput {
                 emptyScans.add(new MissingInput(
                         MissingInput.Cause.ABSENT, query.getScan(scan).table(), "", List.of(), "", start));
             } else if (!producers.contains(step)) {
-                boolean hasVersions = query.getEntry().plan().readsVersions(step);
+                boolean startsDeadlines = !query.getEntry().plan().readsVersions(step) && !dependsOn(id.stage(), step);
                 List<InputChannel> added = factory.createScanChannels(
-                        -1, scan, query.countOutputs(step), progress.createListener(!hasVersions));
+                        -1, scan, query.countOutputs(step), progress.createListener(startsDeadlines));
                 progress.addChannels(added);
-                if (hasVersions) {
+                if (!startsDeadlines) {
                     versionChannels.addAll(added);
                 }
             }
         }
+    }
+
+    private boolean dependsOn(int stage, QueryPlan.StageInput scan) {
+        return query.getStage(stage).inputs().stream()
+                .anyMatch(input -> input.scan() ? input.equals(scan) : dependsOn(input.index(), scan));
     }
 }

@@ -47,6 +47,8 @@ final class BacklogFetcher implements SessionHandler {
     private @Nullable Session session;
     private FeedRequest.@Nullable Fetch request;
     private boolean isTentativeFetch;
+    private OpenWindows openWindows = OpenWindows.NONE;
+    private long dueFrontier = Timestamps.BEGINNING;
     private boolean postponed;
     private long lastActivityNanos;
     private long lastStableFrontier;
@@ -80,6 +82,14 @@ final class BacklogFetcher implements SessionHandler {
             nextGapRetryNanos = endpoint.monotonicNanos();
         }
         followed = upstream;
+    }
+
+    void setOpenWindows(OpenWindows windows) {
+        openWindows = windows;
+    }
+
+    void setDueFrontier(long frontier) {
+        dueFrontier = frontier;
     }
 
     void recordConsumerProgress() {
@@ -144,6 +154,31 @@ final class BacklogFetcher implements SessionHandler {
         fetchStable(stableSources);
         if (now - lastStableAdvanceNanos > BLOCKED_NANOS && now >= nextGapRetryNanos) {
             fetchTentative(tentativeSources);
+        }
+    }
+
+    /** Fetches the due windows of a scan that receives no input at any replica. */
+    void fetchOpenWindows(List<Upstream> upstreams) {
+        long from = feed.getLiveFrontier();
+        if (request != null
+                || postponed
+                || from >= dueFrontier
+                || upstreams.stream()
+                        .anyMatch(upstream ->
+                                upstream.isResponsive(SILENCE_TIMEOUT_NANOS) && !upstream.lacksAllInput())) {
+            return;
+        }
+        for (Upstream upstream : upstreams) {
+            long to =
+                    openWindows.findDueEnd(Math.max(upstream.getLiveFrontier(), feed.getStableFrontier()), dueFrontier);
+            if (isUsable(upstream)
+                    && upstream.getLiveFrontier() <= from
+                    && to > from
+                    && !verifiedSpans.contains(from, to)) {
+                startFetch(upstream, from, to);
+                isTentativeFetch = true;
+                return;
+            }
         }
     }
 

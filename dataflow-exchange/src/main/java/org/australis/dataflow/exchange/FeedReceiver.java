@@ -123,6 +123,16 @@ public final class FeedReceiver {
         follower = new ReplicaFollower(endpoint, feed, directory);
     }
 
+    /** Makes the receiver fetch tentative output for the {@code windows} of a stalled scan, as far as they are {@linkplain #setDueFrontier due}. */
+    public void setOpenWindows(OpenWindows windows) {
+        fetcher.setOpenWindows(windows);
+    }
+
+    /** Sets the time up to which the consumer will soon continue without this input. */
+    public void setDueFrontier(long frontier) {
+        fetcher.setDueFrontier(frontier);
+    }
+
     /** Discards what arrives outside {@code span} from now on. Other versions of the query produce that output. */
     public void limitSpan(Span span) {
         acceptedSpan = span;
@@ -164,6 +174,7 @@ public final class FeedReceiver {
         }
         if (!closed) {
             fetcher.poll(selector.listStableSources(), selector.getActiveUpstreams());
+            fetcher.fetchOpenWindows(selector.getActiveUpstreams());
         }
     }
 

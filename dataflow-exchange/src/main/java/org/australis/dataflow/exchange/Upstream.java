@@ -159,6 +159,11 @@ final class Upstream implements SessionHandler {
                         > endpoint.timeouts().failureTimeoutNanos();
     }
 
+    /** Returns whether the replica is stalled, and not by a pause, which advances it without input. */
+    boolean lacksAllInput() {
+        return stalledOn.stream().anyMatch(input -> input.cause() != MissingInput.Cause.PAUSED);
+    }
+
     List<MissingInput> getStalledOn() {
         return stalledOn;
     }

@@ -155,11 +155,14 @@ final class LineageTracker {
 
     private static long hashChannels(List<ChannelLineage> channels, long time) {
         long sum = 0;
+        boolean isAbsent = !channels.isEmpty();
         for (ChannelLineage channel : channels) {
             long hash = channel.lineage().getHash(time);
+            isAbsent &= hash == Lineage.ABSENT.getHash(time);
             sum += hash == 0 ? 0 : hashPair(channel.channelName().hashCode(), hash);
         }
-        return sum;
+        // One lookback after all input has ended, a gap in the output continues its lineage.
+        return isAbsent ? Lineage.ABSENT.getHash(time) : sum;
     }
 
     private static long hashPair(long first, long second) {

@@ -113,6 +113,12 @@ public final class SUnion {
         return stableFrontier.getFrontier();
     }
 
+    /** Returns the largest boundary that has used half of its deadline. */
+    public long getDueFrontier() {
+        return timeline.findLastSentBy(
+                timeline.getOverdueFrontier(), environment.clock().monotonicNanos() - timeline.getDeadlineNanos() / 2);
+    }
+
     /** Returns whether a boundary beyond {@code frontier} was sent more than {@code ageNanos} ago. */
     public boolean isLagging(long frontier, long ageNanos) {
         long origin = timeline.findOrigin(frontier);

@@ -223,6 +223,10 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     @Override
     public List<ChannelLineage> listLineages(long from, long to) {
+        if (!channels.isEmpty()
+                && channels.stream().map(StreamChannel::stream).allMatch(stream -> isAbsent(stream, from, to))) {
+            return List.of(new ChannelLineage("", Lineage.ABSENT, false));
+        }
         // Beyond a fence, the input depends on which streams are known.
         long hash = to > getStableLimit() ? RowHash.mix(~channels.size()) : 0;
         for (int index = 0; index < channels.size(); index++) {

@@ -16,6 +16,11 @@ public final class OutputGrid {
         return findResultGrid(plan, last, last.root());
     }
 
+    /** As {@link #find}, for the output of one scan. */
+    public static TimeGrid findScanGrid(QueryPlan plan, QueryPlan.Scan scan) {
+        return findResultGrid(plan, scan, scan.root());
+    }
+
     private static TimeGrid findResultGrid(QueryPlan plan, QueryPlan.Step step, PlanNode node) {
         return switch (node) {
             case PlanNode.Input input
