@@ -2,18 +2,20 @@
 
 Status: open
 
-**Found by.** Known from the project's journal and docs.
+Known from the project's journal and docs.
 
-**Symptom.** `force-vote` dropped versions that only other nodes had, and a retry across it is evaluated again. A fork older than
-4,096 versions is not detected. Diverging replicas are found up to 10 s after delivery.
+## Fixed
 
-**Cause.** Only the voters' copies were compared, and copies hold no outcomes of requests. The hash chain is bounded. Digests are
-exchanged after delivery.
+- **`force-vote` dropped versions that only other nodes had.** Voters without a log now fetch the latest copy from all nodes, and name the silent ones.
+  `LostRaftLogTest.restorationKeepsAVersionThatOnlyAnotherNodeHas` shows it.
+- **A request that was retried across it was reported as not applied,** since copies hold no outcomes. It now fails with `unavailable` at a node that was asked for its
+  copy meanwhile. `LostRaftLogTest.requestIsNotEvaluatedAgainAfterARestoration` shows it.
+- **A fork older than 4,096 versions was not detected.** A fork begins with a new leader, so the chain now keeps the first hash of each term, and every 4,096th,
+  for good. That costs about 10 bytes each, in `ACAT` 5 and `ARFT` 5. `CatalogForkTest.forkThatIsOlderThanTheHashChainIsDetected` shows it.
 
-**Fix.** Fixed: voters without a log fetch the latest copy from all nodes, and name the silent ones. Not tried: the other parts.
-The retry needs the loss of all logs and the operator's command within the 10 s of one request. A fork needs a fault outside the
-fault model, and an unbounded chain. Comparing before delivery would make stable output wait for every replica, which the
-freshness promise forbids.
+## Open
 
-**Test.** `LostRaftLogTest.restorationKeepsAVersionThatOnlyAnotherNodeHas`. Expected to fail:
-`CatalogForkTest.forkThatIsOlderThanTheHashChainIsDetected`.
+- **`force-vote` drops versions that only silent nodes have.** No node that answers has them. The catalog already waits for the silent nodes without a limit, and the
+  command exists to end that wait. `LostRaftLogTest.restorationKeepsAVersionThatOnlyASilentNodeHas` is expected to fail.
+- **Replicas that differ are found up to 10 s after delivery.** A comparison before delivery needs a second replica. A replica cannot tell a dead peer from a slow one, so
+  one failure or split would stop all stable output, although the input is complete. Replicas differ only through a bug or faulty hardware.

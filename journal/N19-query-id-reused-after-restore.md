@@ -10,8 +10,8 @@ stale one.
 
 **Fix.** A process that is younger than the schema may have started from a backup, so it allocates ids above its start time in milliseconds.
 That protects every client and state file at once. A description says whether the leader has confirmed it, and a confirmed one without the
-known version ends the subscription with `conflict`. Ids have 13 digits after a coordinator's first restart. A backup from before the first
-table counts as a new cluster.
+known version ends the subscription with `conflict`. Ids have 13 digits after a coordinator's first restart. [N245](N245-query-id-after-early-backup.md) covers
+a backup from before the first table.
 
 **Test.** `RecordCursorTest.restoreReusesNoIdAndFailsTheReaderOfALostVersion`. `QueryIdentityTest` now expects a greater id after a restart,
 not the next one.

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final FileFormat FORMAT = FileFormats.CATALOG_COPY;
-    private static final int FIRST_FORMAT_WITH_HASHES = 4;
+
     private static final long MIN_COMPACTION_BYTES = 1 << 20;
 
     private final CompactingLog log;
@@ -35,8 +35,7 @@ final class CatalogCopy {
         for (byte[] record : log.recover()) {
             WireReader reader = new WireReader(record);
             catalogId = reader.readLong();
-            receivedState =
-                    receivedState.applyDelta(CatalogDelta.read(reader, log.getVersion() >= FIRST_FORMAT_WITH_HASHES));
+            receivedState = receivedState.applyDelta(CatalogDelta.read(reader, log.getVersion()));
         }
         visibleState = receivedState;
         compactionRequired = log.isCompactionRequired();

@@ -9,6 +9,8 @@ import org.australis.core.wire.WireWriter;
 
 /** The difference between two versions of the catalog. It applies to any version from the first to the second. */
 public final class CatalogDelta {
+    public static final int FORMAT_VERSION = 5;
+
     private final long fromVersion;
     private final long toVersion;
     private final long lastDeleteVersion;
@@ -33,18 +35,18 @@ public final class CatalogDelta {
     }
 
     public static CatalogDelta read(WireReader reader) {
-        return read(reader, true);
+        return read(reader, FORMAT_VERSION);
     }
 
-    /** {@code hasHashes} is false for data in format 3. */
-    public static CatalogDelta read(WireReader reader, boolean hasHashes) {
+    /** {@code formatVersion} is that of the catalog copy or Raft snapshot that contains the delta. */
+    public static CatalogDelta read(WireReader reader, int formatVersion) {
         return new CatalogDelta(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readList(CatalogEntry::read),
                 reader.readList(WireReader::readString),
-                hasHashes ? HashChain.read(reader) : HashChain.EMPTY);
+                HashChain.read(reader, formatVersion));
     }
 
     public void write(WireWriter writer) {

@@ -49,8 +49,9 @@ public final class CatalogState implements CatalogSnapshot {
         return getEntryVersion(kind.toKey(name));
     }
 
-    /** Like {@link #apply}, and adds the new version to the hash chain. {@code transaction} is encoded. */
-    public @Nullable CatalogState commit(byte[] transaction) {
+    /** Like {@link #apply}, and adds the new version to the hash chain. {@code transaction} is encoded.
+     * {@code startsTerm} is whether it may be the first of a leader. */
+    public @Nullable CatalogState commit(byte[] transaction, boolean startsTerm) {
         CatalogState next = apply(Transaction.read(new WireReader(transaction)));
         return next == null || next.version == version
                 ? next
@@ -58,7 +59,7 @@ public final class CatalogState implements CatalogSnapshot {
                         next.version,
                         next.lastDeleteVersion,
                         next.entriesByKey,
-                        hashes.appendVersion(next.version, transaction));
+                        hashes.appendVersion(next.version, transaction, startsTerm));
     }
 
     /** Returns the state after the transaction, without hashes, or null if a condition of it does not hold. */

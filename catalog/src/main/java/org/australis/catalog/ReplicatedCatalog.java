@@ -49,6 +49,7 @@ public final class ReplicatedCatalog implements Catalog {
 
     private final Endpoint endpoint;
     private final long openTime;
+    private final boolean hasOpenedStoredCopy;
     private final CatalogCopy copy;
     private final List<Consumer<CatalogSnapshot>> listeners = new ArrayList<>();
     private final List<VersionWaiter> versionWaiters = new ArrayList<>();
@@ -58,12 +59,15 @@ public final class ReplicatedCatalog implements Catalog {
     private final CatalogPublisher publisher;
     private List<String> voters = List.of();
     private long synchronizedNanos = Long.MIN_VALUE;
+    /** How often a voter without a log has asked for the copy. A catalog that is restored from a copy knows no outcome of a request. */
+    private long copyRequestCount;
 
     /** Reads the copy on disk. */
     public ReplicatedCatalog(Endpoint endpoint) {
         this.endpoint = endpoint;
         openTime = getWallTime();
         this.copy = new CatalogCopy(endpoint.storage(), this::notifyReceiptListeners, this::notifyListeners);
+        hasOpenedStoredCopy = copy.getReceivedVersion() > 0;
         this.publisher = new CatalogPublisher(copy::getCatalogId);
         this.watches = new WatchSelector(endpoint.messenger(), copy, this::publishCopy);
     }
@@ -85,6 +89,11 @@ public final class ReplicatedCatalog implements Catalog {
     /** Returns the wall clock at which this process opened the catalog. */
     public long getOpenTime() {
         return openTime;
+    }
+
+    /** Returns whether the node had a copy of the catalog when this process started. */
+    public boolean hasOpenedStoredCopy() {
+        return hasOpenedStoredCopy;
     }
 
     public long getWallTime() {
@@ -240,6 +249,7 @@ public final class ReplicatedCatalog implements Catalog {
     }
 
     private VersionResponse describeCopy(long knownVersion) {
+        copyRequestCount++;
         CatalogState state = copy.getReceivedState();
         WireWriter writer = new WireWriter();
         new CatalogProtocol.Update(
@@ -253,12 +263,23 @@ public final class ReplicatedCatalog implements Catalog {
         Set<String> targets = new LinkedHashSet<>(watches.listLeaders());
         targets.addAll(endpoint.config().catalogVoters());
         long timeoutNanos = CHANGE_TIMEOUT_NANOS + hedgeDelayNanos;
+        long initialCopyRequestCount = copyRequestCount;
         return HedgedCall.start(
-                endpoint.scheduler(),
-                List.copyOf(targets),
-                hedgeDelayNanos,
-                timeoutNanos,
-                voter -> endpoint.rpc().call(voter, CatalogProtocol.SUBMIT, request, timeoutNanos));
+                        endpoint.scheduler(),
+                        List.copyOf(targets),
+                        hedgeDelayNanos,
+                        timeoutNanos,
+                        voter -> endpoint.rpc().call(voter, CatalogProtocol.SUBMIT, request, timeoutNanos))
+                .thenApply(response -> {
+                    if (part.completesTransaction()
+                            && !response.applied()
+                            && copyRequestCount != initialCopyRequestCount) {
+                        throw new AustralisException(
+                                AustralisException.Code.UNAVAILABLE,
+                                "a voter has lost its log, so an earlier attempt may have been applied");
+                    }
+                    return response;
+                });
     }
 
     private <T> CompletableFuture<T> createDivergenceError() {

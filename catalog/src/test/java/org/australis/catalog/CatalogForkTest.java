@@ -10,7 +10,6 @@ import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only voter is restored from a backup, which no recovery rule can repair. */
 class CatalogForkTest {
@@ -62,17 +61,32 @@ class CatalogForkTest {
                 .isEqualTo(current.list(CatalogCluster.COUNTERS));
     }
 
-    @Test
-    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
-    void forkThatIsOlderThanTheHashChainIsDetected() {
-        CatalogState base = commitValue(CatalogState.EMPTY, "x", 1);
-        CatalogState copy = commitValue(base, "lost", 1);
-        CatalogState current = base;
-        for (int value = 0; value <= HashChain.MAX_LENGTH; value++) {
-            current = commitValue(current, "y", value);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, HashChain.MAX_LENGTH + 1})
+    void forkThatIsOlderThanTheHashChainIsDetected(int lostCommitCount) {
+        CatalogCluster cluster = new CatalogCluster(new RingCluster(1, 1, 2, 1)).start();
+        cluster.writeValue(VOTER, "x", 1);
+        SimulatedDisk backup = cluster.world.getProcess(VOTER).getDisk().copy();
+        for (int value = 1; value <= lostCommitCount; value++) {
+            cluster.writeValue(VOTER, "lost", value);
+        }
+        cluster.world.runFor(5 * SECOND);
+        cluster.world.getProcess(NODE).powerOff();
+        cluster.forgetVersions();
+        cluster.world.getProcess(VOTER).powerOff();
+        cluster.world.getProcess(VOTER).restoreDisk(backup);
+        cluster.world.getProcess(VOTER).restart();
+        for (int value = 0; value <= lostCommitCount + HashChain.MAX_LENGTH; value++) {
+            cluster.writeValue(VOTER, "y", value);
         }
 
-        assertThat(copy.conflictsWith(current.createDelta(copy.getVersion()))).isTrue();
+        cluster.world.getProcess(VOTER).restart();
+        cluster.forgetVersions();
+        cluster.world.getProcess(NODE).restart();
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.catalogs.get(NODE).getDivergence().isEmpty()).isEqualTo(lostCommitCount == 0);
+        assertThat(cluster.readValue(NODE, "y")).isEqualTo(lostCommitCount == 0 ? HashChain.MAX_LENGTH : 0);
     }
 
     private static CatalogState commitValue(CatalogState state, String name, long value) {
@@ -80,6 +94,6 @@ class CatalogForkTest {
         transaction.put(CatalogCluster.COUNTERS, name, new CatalogCluster.Counter(value));
         WireWriter writer = new WireWriter();
         transaction.write(writer);
-        return Objects.requireNonNull(state.commit(writer.toByteArray()));
+        return Objects.requireNonNull(state.commit(writer.toByteArray(), false));
     }
 }

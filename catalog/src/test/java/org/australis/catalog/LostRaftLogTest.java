@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.catalog.RingCluster.SECOND;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Storage;
 import org.australis.testkit.FileLoss;
 import org.australis.testkit.SimulatedDisk;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No voter has an intact Raft log. */
 class LostRaftLogTest {
@@ -78,6 +80,49 @@ class LostRaftLogTest {
 
         assertThat(cluster.readValue(VOTER, "acknowledged")).isEqualTo(1);
         assertCatalogContinues(cluster);
+    }
+
+    @Test
+    void requestIsNotEvaluatedAgainAfterARestoration() {
+        CatalogCluster cluster = startCluster(1, 2);
+        cluster.writeValue("r01-n02", "x", 2);
+        SimulatedProcess voter = cluster.world.getProcess(VOTER);
+        // The response is delayed until the voter has lost its connections.
+        cluster.world.getNetwork().setRoundTrip("r01", "r01", SECOND);
+        CompletableFuture<Boolean> outcome = cluster.submitValue("r01-n02", "y", 1);
+        cluster.world.runUntil(() -> cluster.readValue(VOTER, "y") == 1, SECOND);
+        cluster.world.getNetwork().isolate(VOTER);
+        damageLog(cluster, VOTER);
+        cluster.world.runFor(4 * SECOND);
+        cluster.world.getNetwork().setRoundTrip("r01", "r01", SECOND / 1000);
+        cluster.world.getNetwork().heal();
+        voter.restart();
+        cluster.world.runFor(2 * SECOND);
+
+        cluster.voters.get(VOTER).forceVote();
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.readValue(VOTER, "y")).isEqualTo(1);
+        assertThat(outcome).isCompletedExceptionally();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void restorationKeepsAVersionThatOnlyASilentNodeHas() {
+        CatalogCluster cluster = startCluster(1, 2);
+        SimulatedProcess voter = cluster.world.getProcess(VOTER);
+        SimulatedDisk diskWithOldCopy = voter.getDisk().copy();
+        cluster.writeValue("r01-n02", "acknowledged", 1);
+        cluster.world.getProcess("r01-n02").powerOff();
+        cluster.forgetVersions();
+        voter.restoreDisk(diskWithOldCopy);
+        damageLog(cluster, VOTER);
+        restartVoters(cluster);
+
+        cluster.voters.get(VOTER).forceVote();
+        cluster.waitUntilAllVote();
+
+        assertThat(cluster.readValue(VOTER, "acknowledged")).isEqualTo(1);
     }
 
     @ParameterizedTest

@@ -23,13 +23,15 @@ final class CatalogStateMachine implements StateMachine {
     private static final int MAX_OUTCOME_COUNT = 4096;
 
     /** The first byte of a snapshot. In format 3, that is the first version of its delta, which is 0. */
-    private static final int SNAPSHOT_FORMAT_VERSION = 4;
+    private static final int SNAPSHOT_FORMAT_VERSION = CatalogDelta.FORMAT_VERSION;
 
     private final Runnable changeListener;
     private final LongConsumer snapshotListener;
     private final LinkedHashMap<Long, Boolean> outcomesByRequestId = new LinkedHashMap<>();
     private PendingTransactions pendingTransactions = new PendingTransactions();
     private CatalogState state = CatalogState.EMPTY;
+    /** The version at the last point where a term may have begun. */
+    private long termStartVersion;
 
     /** {@code changeListener} runs after each operation and installed snapshot, and {@code snapshotListener} before one is taken. */
     CatalogStateMachine(Runnable changeListener, LongConsumer snapshotListener) {
@@ -52,12 +54,14 @@ final class CatalogStateMachine implements StateMachine {
         if (operation instanceof TransactionPart part) {
             applyOnce(part.computeRequestId(), () -> {
                 byte[] transaction = pendingTransactions.addPart(commitIndex, part);
-                return transaction == null ? null : state.commit(transaction);
+                return transaction == null ? null : state.commit(transaction, state.getVersion() == termStartVersion);
             });
         } else if (operation instanceof byte[] bytes && bytes.length > 0) {
             // An entry from format 3 adds no hash, so the chain starts at the same version on every voter.
             WireReader reader = new WireReader(bytes);
             applyOnce(reader.readLong(), () -> state.apply(Transaction.read(reader)));
+        } else {
+            termStartVersion = state.getVersion();
         }
         changeListener.run();
         return commitIndex;
@@ -92,11 +96,12 @@ final class CatalogStateMachine implements StateMachine {
     public void installSnapshot(long commitIndex, List<Object> chunks) {
         byte[] snapshot =
                 ByteSlices.joinSlices(chunks.stream().map(byte[].class::cast).toList());
-        boolean isCurrentFormat = snapshot[0] == SNAPSHOT_FORMAT_VERSION;
-        int offset = isCurrentFormat ? 1 : 0;
+        boolean hasFormatByte = snapshot[0] != 0;
+        int offset = hasFormatByte ? 1 : 0;
         WireReader reader = new WireReader(snapshot, offset, snapshot.length - offset);
-        state = CatalogState.EMPTY.applyDelta(CatalogDelta.read(reader, isCurrentFormat));
-        pendingTransactions = isCurrentFormat ? PendingTransactions.read(reader) : new PendingTransactions();
+        state = CatalogState.EMPTY.applyDelta(CatalogDelta.read(reader, snapshot[0]));
+        termStartVersion = state.getVersion();
+        pendingTransactions = hasFormatByte ? PendingTransactions.read(reader) : new PendingTransactions();
         outcomesByRequestId.clear();
         reader.readList(entryReader -> Map.entry(entryReader.readLong(), entryReader.readBoolean()))
                 .forEach(outcome -> outcomesByRequestId.put(outcome.getKey(), outcome.getValue()));

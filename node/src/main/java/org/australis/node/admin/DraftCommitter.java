@@ -41,7 +41,9 @@ final class DraftCommitter {
         }
         return catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
                 .thenCompose(state -> {
-                    CatalogDraft draft = new CatalogDraft(state, catalog.getOpenTime(), catalog.getWallTime());
+                    // A stored copy without a schema may be a backup from before the schema was created.
+                    CatalogDraft draft = new CatalogDraft(
+                            state, catalog.getOpenTime(), catalog.hasOpenedStoredCopy() ? 0 : catalog.getWallTime());
                     return editor.apply(draft)
                             .thenCompose(result -> draft.isEmpty()
                                     ? CompletableFuture.completedFuture(result)
