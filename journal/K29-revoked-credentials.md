@@ -23,5 +23,6 @@ Known from the project's docs: a node that lacks a revocation accepts the token 
   split after which a region stops alerting. The same holds for a removed node, and for a copy that has diverged or comes from an old disk.
   The holder can read, send rows, and pause or close streams there. `RevokedTokenTest.nodeThatIsCutOffRefusesTheToken` is expected to fail.
 - **Certificates and voters cannot be revoked** except by replacing the authority. That needs a revocation list and a command, which were not built.
+  They would not end the need for a new authority: the holder of a node's key may write the catalog, and so that list and the tokens.
 - **A relay sees tokens and can assert any node's identity.** That needs TLS inside the tunnel, which was not built. Alone it gains nothing,
   since every node may write the catalog ([security](security.md)).

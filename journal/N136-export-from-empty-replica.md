@@ -8,6 +8,6 @@ rows.
 **Cause.** They took the end of the record from any replica that answered.
 
 **Fix.** The status has `record_reachable`. It is false while only restarted replicas without output answer, and both readers then fail with
-`unavailable`. While the only live replica recomputes, the default end is its current frontier, which `export` prints.
+`unavailable`. [N242](N242-export-during-recomputation.md) extends this to replicas with some output.
 
 **Test.** `RecordCursorTest.erasedReplicaDoesNotDetermineTheEndOfTheRecord`.

@@ -9,6 +9,6 @@ with the old rows, and ended Java and Python subscriptions with "was dropped".
 
 **Fix.** `RecordCursor` has the query's first id, and so have the HTTP event id and `from`. An older query in an unconfirmed catalog is
 ignored, and the client turns to another node. Any other mismatch is an error. A bare timestamp still means whichever query has the name,
-since a cut-off node must keep serving.
+since a cut-off node must keep serving ([N246](N246-bare-timestamp-at-stale-node.md)).
 
 **Test.** `RecordCursorTest.cursorWaitsAtANodeThatStillHasThePurgedQuery`.

@@ -1,9 +1,11 @@
 package org.australis.dataflow;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.engine.plan.QueryPlan;
@@ -13,23 +15,33 @@ final class ConsumerCheckpoints {
     /** One replica of a fragment. */
     record Replica(FragmentId fragment, String node) {}
 
-    /** A replica's checkpoint. */
-    record Report(Replica replica, long time) {}
+    /** A replica's checkpoint. {@code epoch} rises whenever its time decreases, as after the loss of a disk. */
+    record Report(Replica replica, long epoch, long time) {}
 
-    private final Map<Replica, Long> timesByReplica = new LinkedHashMap<>();
+    private static final Comparator<Report> REPORT_ORDER =
+            Comparator.comparingLong(Report::epoch).thenComparingLong(Report::time);
 
+    private final Map<Replica, Report> reportsByReplica = new LinkedHashMap<>();
+
+    /** Merges a report that another node has passed on, and which may be outdated. */
     void record(Report report) {
-        timesByReplica.merge(report.replica(), report.time(), Math::max);
+        reportsByReplica.merge(report.replica(), report, BinaryOperator.maxBy(REPORT_ORDER));
+    }
+
+    /** Records what {@code replica} itself reports, also if that is earlier than before. */
+    void recordDirectReport(Replica replica, long time) {
+        reportsByReplica.merge(
+                replica,
+                new Report(replica, 0, time),
+                (known, _) -> new Report(replica, time < known.time() ? known.epoch() + 1 : known.epoch(), time));
     }
 
     List<Report> listReports() {
-        return timesByReplica.entrySet().stream()
-                .map(entry -> new Report(entry.getKey(), entry.getValue()))
-                .toList();
+        return List.copyOf(reportsByReplica.values());
     }
 
     void retainQueries(Set<Long> queryIds) {
-        timesByReplica
+        reportsByReplica
                 .keySet()
                 .removeIf(replica -> !queryIds.contains(replica.fragment().queryId()));
     }
@@ -43,11 +55,12 @@ final class ConsumerCheckpoints {
         long oldest = Timestamps.END;
         List<String> runningReplicas = query.getFailures().listRunningReplicas(stage, partition);
         for (String node : runningReplicas.isEmpty() ? query.getReplicas(stage, partition) : runningReplicas) {
+            Report report = reportsByReplica.get(new Replica(fragment, node));
             oldest = Math.min(
                     oldest,
-                    timesByReplica.getOrDefault(
-                            new Replica(fragment, node),
-                            query.getEntry().computeInputStart(new QueryPlan.StageInput(false, stage))));
+                    report != null
+                            ? report.time()
+                            : query.getEntry().computeInputStart(new QueryPlan.StageInput(false, stage)));
         }
         return oldest;
     }

@@ -100,6 +100,7 @@ public final class FragmentHost {
         scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
 
         scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
+            replicas.values().forEach(StageReplica::repeatCheckpointReport);
             ingestFloors.shareReports();
             ingestFloors.updateFloors(queries);
         });
@@ -167,8 +168,7 @@ public final class FragmentHost {
         if (query != null) {
             int stage = query.findConsumerStage(query.getProducer(feed));
             FragmentId consumer = new FragmentId(feed.queryId(), stage, feed.consumerPartition());
-            consumerCheckpoints.record(
-                    new ConsumerCheckpoints.Report(new ConsumerCheckpoints.Replica(consumer, consumerNode), time));
+            consumerCheckpoints.recordDirectReport(new ConsumerCheckpoints.Replica(consumer, consumerNode), time);
         }
     }
 

@@ -73,6 +73,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** A peer's state that a stopped replica saves without restoring it. */
     private @Nullable Checkpoint unsavedCopy;
 
+    private boolean hasSavedCheckpoint;
     private boolean isBusy;
     private boolean isFinished;
     private boolean closed;
@@ -575,13 +576,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (!query.isEndOpen()) {
             finishComputing();
         }
-        // A consumer that gets the reason from every replica expects no more output.
-        stop(
-                describeDrop(),
-                !query.isReplacedWithOpenEnd()
-                        && (isFinished
-                                ? !lacksReleasedOutput()
-                                : isFrontierFinal() && query.findConsumerStage(step) < 0));
+        // A consumer that gets the reason from every replica expects no more output. An open end can still move to a
+        // fence.
+        stop(describeDrop(), isFinished && !query.isReplacedWithOpenEnd() && !lacksReleasedOutput());
         return true;
     }
 
@@ -728,10 +725,20 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                     retainedFrom -> copy != null
                             ? copy.withRetainedFrom(retainedFrom)
                             : Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom),
-                    this::reportCheckpoint,
+                    cursor -> {
+                        hasSavedCheckpoint = true;
+                        reportCheckpoint(cursor);
+                    },
                     this::onFailure);
         } else {
             checkpoints.cancelSave();
+        }
+    }
+
+    /** A replica that may have lost its state overrides the reports of its earlier run, which the ingest members still pass on. */
+    void repeatCheckpointReport() {
+        if (!closed && !(hasSavedCheckpoint && isFrontierFinal())) {
+            reportCheckpoint(checkpoints.getSavedCursor());
         }
     }
 

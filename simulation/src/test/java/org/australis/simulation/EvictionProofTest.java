@@ -13,6 +13,7 @@ import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that is down is evicted only if the others have, or can compute, all that it has. */
 class EvictionProofTest extends FailingQueryFixture {
@@ -77,6 +78,18 @@ class EvictionProofTest extends FailingQueryFixture {
         assertThat(reader.getStableRows()).hasSize(nextSecond);
         assertThat(listFirstVersionReplicas()).doesNotContainAnyElementsOf(lostNodes);
         assertThat(listReplicas()).doesNotContainAnyElementsOf(lostNodes);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N247", withExceptions = AssertionError.class)
+    void queryWhoseInputIsTrimmedContinuesWithoutAnOperator() {
+        RecordReader reader = createQuery(PAIRS);
+        outlastRetention();
+        listReplicas().forEach(node -> script.world.getProcess(node).crash());
+
+        sendSeconds(240);
+
+        assertThat(reader.getStableRows().size()).isGreaterThan(nextSecond - 10);
     }
 
     private void forceRemoval(String node) {

@@ -15,6 +15,7 @@ import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages the same block in every replica of a record whose input is retained. */
 class RecomputedRecordTest {
@@ -76,6 +77,19 @@ class RecomputedRecordTest {
 
     @Test
     void lostFirstBlockIsAnErrorIfALaterStreamWouldChangeIt() {
+        RecordReader reader = readLostBlockAfterALaterStream();
+
+        assertThat(reader.getStableRows()).isEmpty();
+        assertThat(reader.getFailure()).contains("has a gap");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N248", withExceptions = AssertionError.class)
+    void lostFirstBlockIsRecomputedWithoutALaterStream() {
+        assertThat(readLostBlockAfterALaterStream().getStableRows()).hasSize(30);
+    }
+
+    private RecordReader readLostBlockAfterALaterStream() {
         createQuery(2);
         sendSeconds(60);
         script.cluster.executeSql("DROP QUERY q");
@@ -86,9 +100,7 @@ class RecomputedRecordTest {
         damageRecord(0);
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runFor(20 * SECOND);
-
-        assertThat(reader.getStableRows()).isEmpty();
-        assertThat(reader.getFailure()).contains("has a gap");
+        return reader;
     }
 
     private void createQuery(int replicaCount) {

@@ -17,6 +17,7 @@ import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader gets every row of its span of one query, or an error. */
 class RecordCursorTest {
@@ -74,6 +75,23 @@ class RecordCursorTest {
         script.waitUntilStable(reader, 10);
         assertThat(reader.formatStableValues()).containsExactly("[5.0]");
         assertThat(readFailure(new RecordCursor(purgedId, SECOND, END))).contains("another query");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N246", withExceptions = AssertionError.class)
+    void bareTimestampReadsNoPurgedQueryAtACutOffNode() {
+        script.createQuery("q", EARLIEST + ", regions = 'r1,r2'", SELECT);
+        commitSpan(0, 10);
+        script.world.runFor(2 * SECOND);
+        script.world.getNetwork().isolate("r1");
+        script.world.runFor(10 * SECOND);
+        script.cluster.await(
+                new AdminClient(script.cluster.createClient("operator", "r2")).executeSql("DROP QUERY q PURGE"));
+
+        RecordReader reader = subscribe(new RecordCursor(SECOND));
+        script.world.runFor(10 * SECOND);
+
+        assertThat(reader.getStableRows()).isEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.australis.connectors.export;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The stable record of one query. */
 public final class StableRecord {
+    private static final Duration STATUS_POLL_PERIOD = Duration.ofMillis(250);
+
     private final AustralisClient client;
     private final QueryDescription query;
     private final Duration timeout;
@@ -44,8 +47,7 @@ public final class StableRecord {
                     "node " + Values.quoteText(node) + " has no replica of the record of query " + query.name()
                             + "; its replicas are on " + query.outputNodes());
         }
-        ClusterStatus.QueryStatus status =
-                client.getStatus(query.name()).queries().getFirst();
+        ClusterStatus.QueryStatus status = fetchStatusAfterRecovery();
         if (!status.recordReachable()) {
             throw createUnreachableError(node);
         }
@@ -58,6 +60,21 @@ public final class StableRecord {
                         .mapToLong(replica -> Math.min(replica.stableFrontier(), status.stableFrontier()))
                         .max()
                         .orElseThrow(() -> createUnreachableError(node));
+    }
+
+    /** Waits up to the timeout while the replicas that answer recompute output that they have lost. */
+    private ClusterStatus.QueryStatus fetchStatusAfterRecovery() {
+        long startNanos = System.nanoTime();
+        while (true) {
+            ClusterStatus.QueryStatus status =
+                    client.getStatus(query.name()).queries().getFirst();
+            if (status.recordReachable()
+                    || status.fragments().stream().noneMatch(replica -> replica.stage() == query.outputStage())
+                    || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0) {
+                return status;
+            }
+            LockSupport.parkNanos(STATUS_POLL_PERIOD.toNanos());
+        }
     }
 
     private AustralisException createUnreachableError(@Nullable String node) {

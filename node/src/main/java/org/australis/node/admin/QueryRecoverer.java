@@ -100,9 +100,13 @@ public final class QueryRecoverer {
                 QueryFailures.read(draft.getSnapshot(), version).listReplicaFailures();
         long retainedFrom =
                 failures.stream().mapToLong(FailureEntry::retainedFrom).reduce(Timestamps.BEGINNING, Math::max);
-        long earliestStart = Math.max(
-                new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft),
-                Timestamps.add(retainedFrom, version.plan().startLookback()));
+        long earliestStart = Timestamps.add(retainedFrom, version.plan().startLookback());
+        // The version has held its input below the trim limit. If a partition has less than retainedFrom, the successor
+        // is recomputed too.
+        if (retainedFrom == Timestamps.BEGINNING || VersionPlanner.hasUnboundedLookback(version.plan())) {
+            earliestStart = Math.max(
+                    earliestStart, new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft));
+        }
         if (earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan())) {
             String reason = "query " + version.name() + " failed: every replica of a stage has lost its state, which"
                     + " cannot be recomputed because input before " + Timestamps.format(earliestStart)

@@ -22,11 +22,12 @@ final class QuerySummary {
     static QueryStatus summarizeQuery(
             List<QueryEntry> versions,
             List<FragmentStatus> fragments,
+            RecordFrontier frontier,
             List<ScanErrors> scanErrors,
             BlockerDiagnosis diagnosis,
             String planProblem) {
         QueryEntry query = versions.getLast();
-        RecordFrontier frontier = RecordFrontier.computeFrontier(versions, fragments);
+
         List<Output> outputs = listDueOutputs(versions, fragments, frontier.time());
         return new QueryStatus(
                 query.name(),

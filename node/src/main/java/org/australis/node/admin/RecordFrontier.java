@@ -1,18 +1,29 @@
 package org.australis.node.admin;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 
 /**
  * The end of the contiguous stable record of a query.
  *
- * @param isKnown false if a replica that has not answered may be the only one with output after {@code time}
+ * @param isKnown false if output after {@code time} may have been delivered, by a replica that has not answered or has lost it
  */
 record RecordFrontier(long time, boolean isKnown) {
     /** {@code versions} is oldest first, and {@code fragments} may include those of other queries. */
-    static RecordFrontier computeFrontier(List<QueryEntry> versions, List<FragmentStatus> fragments) {
+    static RecordFrontier computeFrontier(
+            CatalogSnapshot snapshot,
+            List<QueryEntry> versions,
+            List<FragmentStatus> fragments,
+            List<StreamStatus> streams) {
         for (QueryEntry version : versions) {
             // A replaced version of a running query is marked as dropped once its record is complete.
             if (version.dropped() && !versions.getLast().dropped()) {
@@ -26,14 +37,45 @@ record RecordFrontier(long time, boolean isKnown) {
             long time =
                     outputs.stream().mapToLong(FragmentStatus::stableFrontier).reduce(start, Math::max);
             if (time < version.span().to()) {
-                // A restarted replica without output may have lost its disk.
-                return new RecordFrontier(
-                        time,
-                        time > start
-                                || outputs.size() >= version.listOutputNodes().size()
-                                || outputs.stream().anyMatch(FragmentStatus::frontierFinal));
+                return new RecordFrontier(time, includesDeliveredOutput(snapshot, version, outputs, streams, time));
             }
         }
         return new RecordFrontier(Timestamps.END, true);
+    }
+
+    /** Returns whether no stable output after {@code time} was delivered earlier. A restarted replica may have lost some, or its disk. */
+    private static boolean includesDeliveredOutput(
+            CatalogSnapshot snapshot,
+            QueryEntry version,
+            List<FragmentStatus> outputs,
+            List<StreamStatus> streams,
+            long time) {
+        if (outputs.stream().anyMatch(FragmentStatus::frontierFinal)) {
+            return true;
+        }
+        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        if (recordEnd != null) {
+            return time >= recordEnd.end();
+        }
+        if (outputs.stream().allMatch(FragmentStatus::hasStopped)) {
+            return time > version.computeRecordStart()
+                    || outputs.size() >= version.listOutputNodes().size();
+        }
+        return hasReachedInput(snapshot, version, streams, time);
+    }
+
+    /** Stable output never passes the committed frontier of a stream that it reads. */
+    private static boolean hasReachedInput(
+            CatalogSnapshot snapshot, QueryEntry version, List<StreamStatus> streams, long time) {
+        Set<List<String>> reachedStreams = streams.stream()
+                .filter(stream -> !stream.state().equals("unknown") && stream.committedFrontier() <= time)
+                .map(stream -> List.of(stream.table(), stream.name()))
+                .collect(Collectors.toSet());
+        QueryStreams readStreams = QueryStreams.find(snapshot, version);
+        return readStreams.awaitsFirstStream()
+                || IntStream.range(0, version.scans().size())
+                        .anyMatch(scan -> readStreams.scans().get(scan).streams().stream()
+                                .anyMatch(stream -> reachedStreams.contains(
+                                        List.of(version.plan().scans().get(scan).table(), stream.name()))));
     }
 }

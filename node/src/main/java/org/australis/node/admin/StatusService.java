@@ -193,6 +193,8 @@ public final class StatusService {
                             .map(query -> QuerySummary.summarizeQuery(
                                     query.listVersions(snapshot),
                                     fragments,
+                                    RecordFrontier.computeFrontier(
+                                            snapshot, query.listVersions(snapshot), fragments, streamStatuses),
                                     scanErrors,
                                     diagnosis,
                                     PlanCheckEntry.findProblem(snapshot, query)))

@@ -1,0 +1,9 @@
+# N246: A reader without a query id gets a purged query at a cut-off node
+
+Status: open
+
+- **Found by** the developer of the fix of [N20](N20-stale-node-serves-purged-query.md), a model.
+- **Symptom.** A subscription or export that gives only a name and a time reads the query that had this name when the split began.
+- **No fix keeps answers in a split.** Take two runs that differ only in that the majority purges the query after the cut. The node and the reader receive the same
+  messages in both, and freshness requires an answer in the run without the purge. Only the reader's own knowledge of the id tells them apart.
+- **Test.** `RecordCursorTest.bareTimestampReadsNoPurgedQueryAtACutOffNode`, which is expected to fail.
