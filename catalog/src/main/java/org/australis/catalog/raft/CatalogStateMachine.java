@@ -84,6 +84,7 @@ final class CatalogStateMachine implements StateMachine {
         WireWriter writer = new WireWriter();
         writer.writeByte(SNAPSHOT_FORMAT_VERSION);
         state.createDelta(0).write(writer);
+        writer.writeVarLong(termStartVersion);
         pendingTransactions.write(writer);
         writer.writeList(outcomesByRequestId.entrySet(), (entryWriter, outcome) -> {
             entryWriter.writeLong(outcome.getKey());
@@ -100,7 +101,7 @@ final class CatalogStateMachine implements StateMachine {
         int offset = hasFormatByte ? 1 : 0;
         WireReader reader = new WireReader(snapshot, offset, snapshot.length - offset);
         state = CatalogState.EMPTY.applyDelta(CatalogDelta.read(reader, snapshot[0]));
-        termStartVersion = state.getVersion();
+        termStartVersion = snapshot[0] == SNAPSHOT_FORMAT_VERSION ? reader.readVarLong() : 0;
         pendingTransactions = hasFormatByte ? PendingTransactions.read(reader) : new PendingTransactions();
         outcomesByRequestId.clear();
         reader.readList(entryReader -> Map.entry(entryReader.readLong(), entryReader.readBoolean()))
