@@ -91,7 +91,8 @@ final class OutputRepairer {
         outputs.get(Math.floorMod(scrubCount++, outputs.size())).scrubNextBlocks();
         Feed feed = outputs.getFirst();
         for (QueryEntry repair : listRepairs()) {
-            if (feed.getStableFrontier() >= repair.span().to()
+            if (!repair.continuesFailedVersion()
+                    && feed.getStableFrontier() >= repair.span().to()
                     && feed.findDamagedSpans(repair.span().from(), repair.span().to())
                             .isEmpty()) {
                 lostRecordHandler.deleteRepair(repair);

@@ -295,6 +295,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 isTrimmed ? ClusterStatus.FragmentStatus.TRIMMED_INPUT : failure,
                 isFinished,
                 isFrontierFinal(),
+                repairer.findUnresolvedDamageStart() != Timestamps.END,
                 state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }
 

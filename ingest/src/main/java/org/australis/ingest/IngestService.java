@@ -92,6 +92,7 @@ public final class IngestService implements LocalPartitions {
                 StreamMethods.FENCE,
                 request -> coordinate(request.id(), coordinator -> coordinator.commitFence(request)));
 
+        rpc.register(StreamMethods.PROBE_FENCE, id -> coordinate(id, StreamCoordinator::probeFence));
         rpc.register(StreamMethods.GET_STATE_VERSION, id -> coordinate(id, StreamCoordinator::getStateVersion));
         rpc.register(
                 StreamMethods.CHANGE_STATE,

@@ -6,7 +6,9 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
@@ -47,6 +49,44 @@ class EvictionProofTest extends FailingQueryFixture {
         script.world.getProcess(replicas.getFirst()).restart();
 
         assertThat(readCompleteRecord()).hasSize(nextSecond);
+    }
+
+    @Test
+    void replicaIsKeptWhileItsPeerHasADamagedLaterBlock() {
+        createQuery(PAIRS);
+        outlastRetention();
+        List<String> replicas = listReplicas();
+        script.world.getProcess(replicas.getFirst()).crash();
+        SimulatedDisk disk = script.world.getProcess(replicas.getLast()).getDisk();
+        disk.listFiles().stream()
+                .filter(path -> path.contains("/output-0/stable/"))
+                .forEach(path -> disk.corruptFile(path, disk.getFileSize(path) / 3));
+        sendSeconds(150);
+
+        script.world.getProcess(replicas.getFirst()).restart();
+
+        assertThat(readCompleteRecord()).hasSize(nextSecond);
+    }
+
+    @Test
+    void lostReplicaOfAQueryThatAnEarlierReleaseDroppedIsEvicted() {
+        createQuery(PAIRS);
+        sendSeconds(15);
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(20 * SECOND);
+        Transaction transaction = Transaction.create();
+        transaction.delete(
+                RecordEndEntry.KIND,
+                RecordEndEntry.formatName(script.cluster.getCatalog().get(QueryEntry.KIND, "q")));
+        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+        script.restartNodes();
+        script.world.runFor(20 * SECOND);
+        String lostNode = listReplicas().getFirst();
+
+        script.world.getProcess(lostNode).crash();
+        script.world.runFor(150 * SECOND);
+
+        assertThat(listReplicas()).hasSize(2).doesNotContain(lostNode);
     }
 
     @Test

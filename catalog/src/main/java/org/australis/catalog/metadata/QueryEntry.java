@@ -91,6 +91,11 @@ public record QueryEntry(
         return name.contains(REPAIR_MARKER);
     }
 
+    /** Returns whether this repair continues a failed version with other SQL. Nothing else can compute its span, so it is kept. */
+    public boolean continuesFailedVersion() {
+        return isRepair() && !span.isRecomputed();
+    }
+
     /** Returns the entries that compute lost spans of this version's record. */
     public List<QueryEntry> listRepairs(CatalogSnapshot snapshot) {
         String marker = REPAIR_MARKER + id + "-";
@@ -147,6 +152,11 @@ public record QueryEntry(
     public QueryEntry withStart(long newStart) {
         return new QueryEntry(
                 id, name, sql, plan, keyColumns, newStart, maxDelayNanos, retentionNanos, dropped, scans, stages, span);
+    }
+
+    public QueryEntry withSpan(VersionSpan newSpan) {
+        return new QueryEntry(
+                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, scans, stages, newSpan);
     }
 
     public QueryEntry markDropped() {

@@ -36,6 +36,9 @@ record EvictionChecker(
         boolean isAbandoned = node.equals(newNode);
         Predicate<FragmentStatus> isKept = status -> status.node().equals(newNode) != isAbandoned;
         long start = fragment.query().computeInputStart(new QueryPlan.StageInput(false, fragment.stage()));
+        if (statuses.stream().filter(isKept).anyMatch(FragmentStatus::hasUnresolvedDamage) && !retainsAllInput(start)) {
+            return false;
+        }
         long keptCheckpoint = findCheckpointTime(statuses, isKept);
         long requiredCheckpoint = Math.max(
                 findCheckpointTime(previousStatuses, isKept.negate()),
@@ -64,9 +67,7 @@ record EvictionChecker(
         long outputEnd =
                 recordEnd != null ? recordEnd.end() : Math.min(query.span().to(), failures.findFailedFrontier());
         return Math.max(checkpointTime, query.computeRecordStart()) >= outputEnd
-                || (query.holdsInput(snapshot)
-                        && query.plan().scans().stream()
-                                .allMatch(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()) <= start))
+                || retainsAllInput(start)
                 // A peer that has lost nothing has held the input after its checkpoint all along.
                 || statuses.stream()
                         .anyMatch(status -> status.frontierFinal()
@@ -74,6 +75,12 @@ record EvictionChecker(
                                 && !status.node().equals(evictedNode)
                                 && failures.findReplicaFailure(fragment.stage(), fragment.partition(), status.node())
                                         == null);
+    }
+
+    private boolean retainsAllInput(long start) {
+        return fragment.query().holdsInput(snapshot)
+                && fragment.query().plan().scans().stream()
+                        .allMatch(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()) <= start);
     }
 
     private static boolean isReadingAllInput(List<FragmentStatus> candidates, Predicate<FragmentStatus> filter) {

@@ -165,6 +165,7 @@ class ReplicaReplacerTest {
                                 "",
                                 false,
                                 true,
+                                false,
                                 null)));
     }
 }

@@ -90,12 +90,20 @@ public final class StreamCoordinator {
         }
     }
 
-    public CompletableFuture<StreamMethods.FenceResult> commitFence(StreamMethods.FenceRequest request) {
+    public CompletableFuture<Boolean> probeFence() {
+        return getPrimaryForFence().awaitCommit();
+    }
+
+    private Primary getPrimaryForFence() {
         // A region with active streams may be cut off with its sources, and then keeps its members.
         if (store.getCommitted().findStreams(StreamState.ACTIVE).isEmpty()) {
             member.recordDemand();
         }
-        Primary primary = getPrimary();
+        return getPrimary();
+    }
+
+    public CompletableFuture<StreamMethods.FenceResult> commitFence(StreamMethods.FenceRequest request) {
+        Primary primary = getPrimaryForFence();
         if (findFence(request.membershipVersion()) == null) {
             primary.append(new LogEntry.Fence(request.membershipVersion()));
         }

@@ -20,6 +20,10 @@ public final class StreamMethods {
     public static final RpcMethod<PartitionId, Boundaries> GET_BOUNDARIES =
             new RpcMethod<>("ingest_get_boundaries", PartitionId.class, Boundaries.class);
 
+    /** Succeeds where {@link #FENCE} would, but logs nothing. */
+    public static final RpcMethod<PartitionId, Boolean> PROBE_FENCE =
+            new RpcMethod<>("ingest_probe_fence", PartitionId.class, Boolean.class);
+
     public static final RpcMethod<FenceRequest, FenceResult> FENCE =
             new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
 

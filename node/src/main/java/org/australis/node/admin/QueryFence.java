@@ -19,6 +19,7 @@ import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.streams.PartitionCaller;
+import org.australis.ingest.streams.StreamMethods;
 import org.australis.ingest.streams.TableFence;
 
 /**
@@ -45,14 +46,17 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
                 });
     }
 
-    /** Returns whether each partition of the tables has a member that answers. */
+    /** Returns whether each partition of the tables has a primary that answers and commits. */
     static CompletableFuture<Boolean> probePartitions(
             PartitionCaller caller, CatalogSnapshot snapshot, List<String> tableNames) {
         List<PartitionEntry> partitions = snapshot.list(PartitionEntry.KIND).stream()
                 .filter(partition -> tableNames.contains(partition.id().table()))
                 .toList();
-        return caller.describePartitions(partitions, false, NodeProbe.TIMEOUT_NANOS)
-                .thenApply(descriptions -> descriptions.size() == partitions.size());
+        return Futures.collectAll(partitions.stream()
+                        .map(partition -> caller.call(
+                                partition.id(), StreamMethods.PROBE_FENCE, partition.id(), NodeProbe.TIMEOUT_NANOS))
+                        .toList())
+                .handle((_, error) -> error == null);
     }
 
     static List<String> listTableNames(CatalogSnapshot snapshot, QueryEntry version) {
@@ -62,9 +66,9 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
                 .toList();
     }
 
-    /** Returns the query's tables at their next membership version. */
+    /** Returns the fenced tables at their next membership version. A dropped query may be limited only by a temporal join's versions. */
     static List<TableEntry> listResolvedTables(CatalogSnapshot snapshot, QueryEntry query) {
-        return streamFencedScans(query)
+        return (query.dropped() ? IntStream.range(0, query.scans().size()) : streamFencedScans(query))
                 .mapToObj(scan -> query.plan().scans().get(scan).table())
                 .distinct()
                 .map(name -> snapshot.get(TableEntry.KIND, name))
@@ -85,8 +89,8 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
     /** Returns the latest time of the tables, or a later one that the query's stable output may have reached. */
     long computeBoundary(CatalogSnapshot snapshot, QueryEntry query) {
         long outputLimit = findOutputLimit(snapshot, query).orElse(Timestamps.BEGINNING);
-        return fencesByTable.values().stream()
-                .mapToLong(TableFence::resolveLatestTime)
+        return streamFencedScans(query)
+                .mapToLong(scan -> getFence(query, scan).resolveLatestTime())
                 .reduce(outputLimit, Math::max);
     }
 
@@ -122,9 +126,16 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
 
     /** Returns the time that the query's stable output cannot have passed, or none if all of its streams are closed. */
     OptionalLong findOutputLimit(CatalogSnapshot snapshot, QueryEntry query) {
+        OptionalLong limit = findOutputLimit(snapshot, query, streamFencedScans(query));
+        return limit.isEmpty() && query.dropped()
+                ? findOutputLimit(
+                        snapshot, query, IntStream.range(0, query.scans().size()))
+                : limit;
+    }
+
+    private OptionalLong findOutputLimit(CatalogSnapshot snapshot, QueryEntry query, IntStream scans) {
         QueryStreams streams = QueryStreams.find(snapshot, query);
-        return streamFencedScans(query)
-                .boxed()
+        return scans.boxed()
                 .flatMapToLong(
                         scan -> getFence(query, scan)
                                 .findOutputLimit(streams.scans().get(scan).streams())

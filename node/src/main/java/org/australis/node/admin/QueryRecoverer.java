@@ -168,11 +168,17 @@ public final class QueryRecoverer {
             FailureEntry failure = QueryFailures.read(snapshot, version).findQueryFailure();
             if (!version.dropped()
                     && failure != null
-                    && (failure.cause() == FailureEntry.Cause.STATE_LOST || version.isRepair())) {
+                    && (failure.cause() == FailureEntry.Cause.STATE_LOST || isExpendableRepair(snapshot, version))) {
                 return version;
             }
         }
         return null;
+    }
+
+    /** A failed continuation keeps its input until the query is resumed, replaced or dropped. */
+    private static boolean isExpendableRepair(CatalogSnapshot snapshot, QueryEntry entry) {
+        QueryEntry latest = snapshot.find(QueryEntry.KIND, entry.resolveQueryName());
+        return entry.isRepair() && (!entry.continuesFailedVersion() || latest == null || latest.dropped());
     }
 
     /** An evicted node's entry stays while its fragment needs another node, so that it is not chosen again. */

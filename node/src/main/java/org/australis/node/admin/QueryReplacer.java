@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.FailureEntry;
@@ -50,6 +51,8 @@ final class QueryReplacer {
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
+                .thenCompose(candidate -> continueFailedPredecessors(statement, oldVersion, candidate, draft)
+                        .thenApply(_ -> candidate))
                 .thenCompose(candidate -> statement.options().start() instanceof StartOption.At
                         ? CompletableFuture.completedFuture(candidate)
                         : extendToHeldInput(draft.getSnapshot(), oldVersion, candidate))
@@ -63,6 +66,40 @@ final class QueryReplacer {
                     // The old version runs again up to the boundary, which makes its record durable.
                     draft.deleteFailures(oldVersion);
                     return "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
+                });
+    }
+
+    /** Gives the rest of the span of each replaced version that has failed to the SQL of {@code candidate}. */
+    private CompletableFuture<?> continueFailedPredecessors(
+            Statement.CreateQuery statement, QueryEntry latest, QueryEntry candidate, CatalogDraft draft) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        return Futures.collectAll(latest.listVersions(snapshot).stream()
+                .filter(version -> version.id() != latest.id())
+                .flatMap(version -> Stream.concat(
+                                Stream.of(version),
+                                version.listRepairs(snapshot).stream().filter(QueryEntry::continuesFailedVersion))
+                        .filter(entry -> QueryFailures.read(snapshot, entry).findQueryFailure() != null)
+                        .map(failed -> continueFailedEntry(statement, version, failed, candidate, draft)))
+                .toList());
+    }
+
+    /** Completes with false if {@code failed} cannot tell how much it has delivered, since other SQL could then change stable rows. */
+    private CompletableFuture<Boolean> continueFailedEntry(
+            Statement.CreateQuery statement,
+            QueryEntry version,
+            QueryEntry failed,
+            QueryEntry candidate,
+            CatalogDraft draft) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), candidate.plan(), draft);
+        return extendToHeldInput(snapshot, failed, candidate.withStart(earliestStart))
+                .thenCombine(findRecordEnd(snapshot, failed), (extended, recordEnd) -> {
+                    if (recordEnd == Timestamps.END) {
+                        return false;
+                    }
+                    requireNoGap(statement, snapshot, failed, extended, recordEnd);
+                    VersionPlanner.putContinuation(draft, version, failed, extended, recordEnd);
+                    return true;
                 });
     }
 
@@ -85,7 +122,7 @@ final class QueryReplacer {
         return putVersions(draft, oldVersion, candidate, Timestamps.END);
     }
 
-    /** Returns whether every partition that the replacement of {@code version} fences has a member that answers. */
+    /** Returns whether every partition that the replacement of {@code version} fences can commit. */
     CompletableFuture<Boolean> canCommitFence(CatalogSnapshot snapshot, QueryEntry version) {
         return QueryFence.probePartitions(caller, snapshot, QueryFence.listTableNames(snapshot, version));
     }

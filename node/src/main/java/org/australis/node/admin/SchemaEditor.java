@@ -91,7 +91,9 @@ final class SchemaEditor {
             }
             // A repair that has failed stays, so that it is not repeated.
             for (QueryEntry repair : version.listRepairs(draft.getSnapshot())) {
-                if (repair.dropped()) {
+                if (repair.continuesFailedVersion()) {
+                    failureCount += draft.deleteFailures(repair);
+                } else if (repair.dropped()) {
                     VersionEntries.deleteVersion(draft.getSnapshot(), repair, draft::deleteEntry);
                     failureCount++;
                 }

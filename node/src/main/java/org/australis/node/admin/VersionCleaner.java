@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,22 @@ public final class VersionCleaner {
                     RecordEndEntry.formatName(version),
                     RecordEndEntry.create(snapshot, version, Timestamps.END));
         }
+        if (drain == null
+                && lacksRecordEnd(snapshot, version)
+                && outputs.stream().filter(FragmentStatus::finished).count()
+                        == version.listOutputNodes().size()) {
+            long end = outputs.stream()
+                    .mapToLong(FragmentStatus::stableFrontier)
+                    .reduce(version.computeRecordStart(), Math::max);
+            String name = RecordEndEntry.formatName(version);
+            transaction.requireUnchanged(snapshot, RecordEndEntry.KIND, name);
+            // Any stream may have been created after the drop.
+            transaction.put(
+                    RecordEndEntry.KIND,
+                    name,
+                    new RecordEndEntry(
+                            end, end, Collections.nCopies(version.scans().size(), 0)));
+        }
         // A subscriber's lease may reach only one replica.
         if (!outputs.isEmpty()
                 && outputs.stream().allMatch(output -> output.retainedFrom() > version.computeRecordStart())) {
@@ -105,10 +122,17 @@ public final class VersionCleaner {
                 : catalog.submit(transaction);
     }
 
+    /** Returns whether a dropped query has no stored end. After its drain, that holds only if an earlier release has dropped it. */
+    private static boolean lacksRecordEnd(CatalogSnapshot snapshot, QueryEntry version) {
+        return version.dropped()
+                && version.span().to() == Timestamps.END
+                && RecordEndEntry.find(snapshot, version) == null;
+    }
+
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
         return snapshot.list(QueryEntry.KIND).stream()
                 .filter(version -> version.dropped()
-                        ? DrainEntry.find(snapshot, version) != null
+                        ? DrainEntry.find(snapshot, version) != null || lacksRecordEnd(snapshot, version)
                         : version.span().to() != Timestamps.END
                                 || (version.retentionNanos() != Timestamps.END
                                         && version.listVersions(snapshot).size() > 1))

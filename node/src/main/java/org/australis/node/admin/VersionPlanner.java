@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import org.australis.catalog.metadata.DisplacementEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.AustralisException;
@@ -27,9 +28,8 @@ final class VersionPlanner {
      */
     static long putVersions(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long minBoundary) {
         QueryPlan plan = candidate.plan();
-        long lookback = computeLookback(plan);
         long boundary = Math.max(minBoundary, computeEarliestBoundary(oldVersion, plan, candidate.start()));
-        long start = lookback == Timestamps.END ? Math.max(oldVersion.start(), candidate.start()) : oldVersion.start();
+        long start = computeStart(oldVersion, candidate);
         long inputFrom = computeInputFrom(plan, boundary);
         draft.putEntry(
                 QueryIdentityEntry.KIND,
@@ -61,6 +61,52 @@ final class VersionPlanner {
         draft.markPlanCurrent(candidate);
         renameReferences(draft, replaced);
         return boundary;
+    }
+
+    /**
+     * Ends {@code failed} at {@code recordEnd}, and fills the rest of its span by a repair with the plan of {@code candidate}.
+     *
+     * @param failed the replaced {@code version}, or an earlier continuation of it
+     */
+    static void putContinuation(
+            CatalogDraft draft, QueryEntry version, QueryEntry failed, QueryEntry candidate, long recordEnd) {
+        QueryPlan plan = candidate.plan();
+        VersionSpan span = failed.span();
+        // The version keeps its span, since its replicas copy the continuation and serve it to subscribers.
+        QueryEntry ended = failed.isRepair()
+                ? failed.withSpan(
+                        new VersionSpan("", span.inputFrom(), span.from(), Math.min(recordEnd, span.to()), false))
+                : failed;
+        draft.putEntry(QueryEntry.KIND, ended.name(), ended.markDropped());
+        draft.putCompanionEntry(
+                RecordEndEntry.KIND,
+                RecordEndEntry.formatName(ended),
+                RecordEndEntry.create(draft.getSnapshot(), ended, Timestamps.END));
+        long from = Math.max(recordEnd, computeEarliestBoundary(version, plan, candidate.start()));
+        if (from >= span.to()) {
+            return;
+        }
+        long id = draft.allocateQueryId();
+        QueryEntry continuation = new QueryEntry(
+                id,
+                version.formatRepairName(id),
+                candidate.sql(),
+                plan,
+                candidate.keyColumns(),
+                computeStart(version, candidate),
+                candidate.maxDelayNanos(),
+                Timestamps.END,
+                false,
+                candidate.scans(),
+                candidate.stages(),
+                new VersionSpan("", computeInputFrom(plan, from), from, span.to(), false));
+        draft.putCompanionEntry(QueryEntry.KIND, continuation.name(), continuation);
+    }
+
+    private static long computeStart(QueryEntry oldVersion, QueryEntry candidate) {
+        return hasUnboundedLookback(candidate.plan())
+                ? Math.max(oldVersion.start(), candidate.start())
+                : oldVersion.start();
     }
 
     /** Returns the earliest time at which {@code plan} can take over if its input allows {@code earliestStart}. */

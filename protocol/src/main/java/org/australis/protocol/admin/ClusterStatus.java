@@ -156,6 +156,7 @@ public record ClusterStatus(
      * @param failure why the replica has stopped, or empty
      * @param finished whether it will never read input again
      * @param frontierFinal whether it has all stable output that an earlier run or an evicted peer may have delivered
+     * @param hasUnresolvedDamage whether its output has a damaged span that a peer may still have
      * @param correction null unless the replica is correcting
      */
     public record FragmentStatus(
@@ -174,6 +175,7 @@ public record ClusterStatus(
             String failure,
             boolean finished,
             boolean frontierFinal,
+            boolean hasUnresolvedDamage,
             @Nullable Correction correction) {
         /** The {@code failure} of a replica that cannot compute what it lacks. */
         public static final String TRIMMED_INPUT =
