@@ -73,7 +73,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** A peer's state that a stopped replica saves without restoring it. */
     private @Nullable Checkpoint unsavedCopy;
 
-    private boolean hasSavedCheckpoint;
+    private boolean mayHaveStaleReport;
     private boolean isBusy;
     private boolean isFinished;
     private boolean closed;
@@ -93,6 +93,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         this.failures = failures;
         this.query = query;
         this.id = id;
+        mayHaveStaleReport = !isFirstRun;
         long startNanos = endpoint.monotonicNanos();
         recency = new OutputRecency(query.getEntry().maxDelayNanos());
         pollPacer = new PollPacer(endpoint.timeouts(), query.getEntry().maxDelayNanos(), startNanos);
@@ -727,7 +728,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                             ? copy.withRetainedFrom(retainedFrom)
                             : Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom),
                     cursor -> {
-                        hasSavedCheckpoint = true;
+                        mayHaveStaleReport = false;
                         reportCheckpoint(cursor);
                     },
                     this::onFailure);
@@ -738,7 +739,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** A replica that may have lost its state overrides the reports of its earlier run, which the ingest members still pass on. */
     void repeatCheckpointReport() {
-        if (!closed && !(hasSavedCheckpoint && isFrontierFinal())) {
+        if (!closed && (mayHaveStaleReport || !isFrontierFinal())) {
             reportCheckpoint(checkpoints.getSavedCursor());
         }
     }
