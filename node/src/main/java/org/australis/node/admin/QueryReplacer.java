@@ -59,7 +59,7 @@ final class QueryReplacer {
                 .thenCompose(candidate -> Futures.prefixError(
                         findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
                             requireNoGap(statement, draft.getSnapshot(), oldVersion, candidate, recordEnd);
-                            return putVersions(draft, oldVersion, candidate, recordEnd);
+                            return putVersions(draft, oldVersion, candidate, recordEnd, true);
                         }),
                         statement.position().toString()))
                 .thenApply(boundary -> {
@@ -119,7 +119,7 @@ final class QueryReplacer {
                         .map(scan -> new QueryEntry.ScanAssignment(scan.deadlineNanos(), Long.MAX_VALUE))
                         .toList(),
                 oldVersion.stages());
-        return putVersions(draft, oldVersion, candidate, Timestamps.END);
+        return putVersions(draft, oldVersion, candidate, Timestamps.END, false);
     }
 
     /** Returns whether every partition that the replacement of {@code version} fences can commit. */
@@ -212,19 +212,40 @@ final class QueryReplacer {
 
     /** A failed version with a known {@code recordEnd} needs no fence, and is continued without a gap. */
     private CompletableFuture<Long> putVersions(
-            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long recordEnd) {
+            CatalogDraft draft,
+            QueryEntry oldVersion,
+            QueryEntry candidate,
+            long recordEnd,
+            boolean cancelsScheduledVersions) {
         if (recordEnd != Timestamps.END) {
             return endpoint.scheduler()
                     .offload(() -> VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd));
         }
         CatalogSnapshot snapshot = draft.getSnapshot();
         return QueryFence.commitFence(caller, snapshot, oldVersion)
-                .thenCompose(
-                        fence -> endpoint.scheduler().offload(() -> resolveFence(draft, oldVersion, candidate, fence)))
+                .thenCompose(fence -> endpoint.scheduler()
+                        .offload(() -> resolveFence(draft, oldVersion, candidate, fence, cancelsScheduledVersions)))
                 .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, oldVersion, error));
     }
 
     private static long resolveFence(
+            CatalogDraft draft,
+            QueryEntry oldVersion,
+            QueryEntry candidate,
+            QueryFence fence,
+            boolean cancelsScheduledVersions) {
+        QueryEntry predecessor = cancelsScheduledVersions
+                ? ScheduledVersions.cancelVersions(draft, oldVersion, candidate, fence)
+                : oldVersion;
+        long boundary = predecessor.dropped()
+                ? VersionPlanner.putVersions(draft, predecessor, candidate, predecessor.computeRecordStart())
+                : putVersionsAtFence(draft, oldVersion, candidate, fence);
+        fence.putResolution(draft);
+        oldVersion.plan().scans().forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
+        return boundary;
+    }
+
+    private static long putVersionsAtFence(
             CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence) {
         boolean hasEmptyScan = QueryFence.hasEmptyScan(draft.getSnapshot(), oldVersion);
         if (!hasEmptyScan && !fence.limitsQuery(draft.getSnapshot(), oldVersion)) {
@@ -243,8 +264,7 @@ final class QueryReplacer {
                     oldVersion,
                     "one of its inputs has no stream, so its record cannot reach " + Timestamps.format(boundary));
         }
-        fence.putResolution(draft);
-        oldVersion.plan().scans().forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
+
         return boundary;
     }
 

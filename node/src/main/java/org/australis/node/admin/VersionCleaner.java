@@ -131,11 +131,11 @@ public final class VersionCleaner {
 
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
         return snapshot.list(QueryEntry.KIND).stream()
-                .filter(version -> version.dropped()
-                        ? DrainEntry.find(snapshot, version) != null || lacksRecordEnd(snapshot, version)
-                        : version.span().to() != Timestamps.END
-                                || (version.retentionNanos() != Timestamps.END
-                                        && version.listVersions(snapshot).size() > 1))
+                .filter(version -> (version.dropped()
+                                ? DrainEntry.find(snapshot, version) != null || lacksRecordEnd(snapshot, version)
+                                : version.span().to() != Timestamps.END)
+                        || (version.retentionNanos() != Timestamps.END
+                                && version.listVersions(snapshot).size() > 1))
                 .toList();
     }
 }
