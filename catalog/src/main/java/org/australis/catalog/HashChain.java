@@ -107,7 +107,7 @@ final class HashChain {
     /** Returns whether the last version of both chains, or a checkpoint of {@code other}, has two different hashes. */
     boolean conflictsWith(HashChain other) {
         long version = Math.min(firstVersion + hashes.length, other.firstVersion + other.hashes.length) - 1;
-        return contains(version) && other.contains(version)
+        return (contains(version) && other.contains(version))
                 ? getHash(version) != other.getHash(version)
                 : other.checkpointHashes.entrySet().stream()
                         .anyMatch(entry -> contains(entry.getKey()) && getHash(entry.getKey()) != entry.getValue());
