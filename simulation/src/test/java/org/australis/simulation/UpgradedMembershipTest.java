@@ -5,12 +5,15 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.MARKERS;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.wire.Json;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedProcess;
@@ -80,6 +83,47 @@ class UpgradedMembershipTest {
         script.waitUntilStable(reader, 20);
 
         assertThat(reader.formatStableValues()).containsExactly("[3]");
+    }
+
+    @Test
+    void queriesWithLargeStateAreReplacedOneAtATime() {
+        script.createStream(READINGS, 1);
+        script.createStream(READINGS, 2);
+        Transaction transaction = Transaction.create();
+        for (String name : List.of("first", "second", "third")) {
+            script.createQuery(
+                    name + "_pairs",
+                    "regions = 'r1,r2'",
+                    "SELECT HEALPIX(8, a.amount, b.amount) AS cell FROM readings a JOIN readings b"
+                            + " ON a.amount = -b.amount AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '1' HOUR");
+            QueryEntry query = script.cluster.getCatalog().get(QueryEntry.KIND, name + "_pairs");
+            String json = new String(Json.encode(query), StandardCharsets.UTF_8).replace("HEALPIX_V2", "HEALPIX");
+            transaction.put(
+                    QueryEntry.KIND,
+                    query.name(),
+                    Json.decode(json.getBytes(StandardCharsets.UTF_8), QueryEntry.class));
+            transaction.delete(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query));
+        }
+        script.commitSegment(
+                1,
+                0,
+                20,
+                IntStream.rangeClosed(1, 60_000)
+                        .mapToObj(amount -> new Reading(1, amount))
+                        .toArray(Reading[]::new));
+        script.commitSegment(2, 0, 10);
+        script.world.runFor(5 * SECOND);
+
+        commitTransaction(transaction);
+        script.world.runFor(20 * SECOND);
+        assertThat(script.showQueries()).map(row -> row.get(1)).contains("finishing", "outdated");
+
+        script.commitSegment(2, 10, 20);
+        script.world.runFor(60 * SECOND);
+        assertThat(script.showQueries())
+                .map(row -> row.get(1))
+                .containsOnly("running", "replaced")
+                .hasSize(6);
     }
 
     private void commitTransaction(Transaction transaction) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 record PlanComparison(String problem, @Nullable QueryPlan replacement) {
     private static final String OUTDATED = "its plan is from an earlier release, and can give wrong results; ";
 
-    static PlanComparison comparePlans(QueryEntry query, SqlCatalog catalog) {
+    static PlanComparison comparePlans(QueryEntry query, boolean hasEndedStage, SqlCatalog catalog) {
         SqlText select = SqlText.of(query.sql());
         int parallelism = query.plan().stages().stream()
                 .mapToInt(QueryPlan.Stage::partitionCount)
@@ -49,7 +49,9 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
             return requireStatement("its SQL is now refused (" + refusal + ")");
         }
         JsonNode storedTree = Json.MAPPER.valueToTree(query.plan());
-        if (!hasEndedScan(query) && plans.stream().anyMatch(plan -> storedTree.equals(Json.MAPPER.valueToTree(plan)))) {
+        if (!hasEndedStage
+                && !hasEndedScan(query)
+                && plans.stream().anyMatch(plan -> storedTree.equals(Json.MAPPER.valueToTree(plan)))) {
             return new PlanComparison("", null);
         }
         boolean readsView = QueryPlanner.validateView(select, catalog).dependencies().stream()

@@ -40,6 +40,7 @@ public final class PlanUpgrader {
     private final BooleanSupplier isLeader;
     private final DraftCommitter committer;
     private final QueryReplacer replacer;
+    private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
     private int roundCount;
     private boolean isScheduled;
 
@@ -51,6 +52,7 @@ public final class PlanUpgrader {
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.catalog = catalog;
         this.isLeader = isLeader;
+        this.statusFetcher = statusFetcher;
         scheduler = endpoint.scheduler();
         committer = new DraftCommitter(catalog, scheduler);
         replacer = new QueryReplacer(endpoint, catalog, statusFetcher);
@@ -77,7 +79,10 @@ public final class PlanUpgrader {
         }
         QueryEntry query = queries.get(Math.floorMod(roundCount++, queries.size()));
         Futures.addCallbacks(
-                commitChange(query, draft -> upgradeQuery(draft, query))
+                QueryNodes.fetchFragments(query, statusFetcher)
+                        .thenCompose(nodes -> nodes.haveAllReplicasAnswered()
+                                ? commitChange(query, draft -> upgradeQuery(draft, query, nodes))
+                                : CompletableFuture.completedFuture(false))
                         .exceptionallyCompose(error -> recordRefusal(query, Futures.unwrapError(error))),
                 _ -> finishRound(PERIOD_NANOS),
                 error -> {
@@ -114,14 +119,18 @@ public final class PlanUpgrader {
         scheduleRound(delayNanos);
     }
 
-    private CompletableFuture<Boolean> upgradeQuery(CatalogDraft draft, QueryEntry query) {
+    private CompletableFuture<Boolean> upgradeQuery(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
         if (!isChecked(draft.getSnapshot(), query)) {
-            return scheduler.offload(() -> putCheck(draft, query, PlanComparison.comparePlans(query, draft)));
+            return scheduler.offload(
+                    () -> putCheck(draft, query, PlanComparison.comparePlans(query, nodes.hasEndedStage(), draft)));
+        }
+        if (nodes.hasDuplicateState(draft.getSnapshot())) {
+            return CompletableFuture.completedFuture(false);
         }
         return replacer.canCommitFence(draft.getSnapshot(), query)
                 .thenCompose(canCommit -> canCommit
                         ? scheduler
-                                .offload(() -> PlanComparison.comparePlans(query, draft))
+                                .offload(() -> PlanComparison.comparePlans(query, nodes.hasEndedStage(), draft))
                                 .thenCompose(comparison -> replacePlan(draft, query, comparison))
                         : CompletableFuture.completedFuture(false));
     }
