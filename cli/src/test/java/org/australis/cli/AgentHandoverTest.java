@@ -7,6 +7,7 @@ import static org.australis.cli.SpooledRowsTest.startFollowing;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -106,6 +107,33 @@ class AgentHandoverTest extends SingleNodeFixture {
         assertThat(directory.resolve("spool/abandoned.abandoned.jsonl"))
                 .content()
                 .hasLineCount(1);
+    }
+
+    /** A dangling link or a directory in place of a file makes its write fail, for root too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"streams.v1", "input.v1.json"})
+    void theFirstRowsWaitUntilTheSpoolIsWritable(String filename) throws Exception {
+        String table = filename.replace('.', '_');
+        createTable(table, 1);
+        Path file = writeFile("0,1,x");
+        try (CommandProcess agent = startCommand("ingest", table, file, "--follow", "--on-error=skip")) {
+            agent.waitForOutput("skipped");
+            Path obstacle;
+            try (DirectoryStream<Path> spools =
+                    Files.newDirectoryStream(directory.resolve("spool").resolve(table))) {
+                obstacle = spools.iterator().next().resolve(filename);
+            }
+            if (filename.equals("streams.v1")) {
+                Files.createSymbolicLink(obstacle, directory.resolve("absent/file"));
+            } else {
+                Files.createDirectory(obstacle);
+            }
+            appendText(file, formatTime(1) + ",1,10\n" + formatTime(3) + ",1,30\n");
+            assertThat(agent.waitForOutput("error|retrying").group()).isEqualTo("retrying");
+            Files.delete(obstacle);
+
+            assertThat(readRecordUntil(table, 2)).isEqualTo("1,11,10");
+        }
     }
 
     @Test

@@ -73,6 +73,18 @@ class RepeatedRejectionTest extends SingleNodeFixture {
         assertThat(readRecord("ahead")).isEqualTo("1,11,10 1,11,30");
     }
 
+    @Test
+    void aSiteInARowOfAStreamWithoutOneMakesOnlyThatRowBad() {
+        executeSql("""
+                CREATE TABLE siteless (ts TIMESTAMP(6), id INT, n INT) WITH (site_column = 'id'); CREATE STREAM 's' INTO siteless;
+                CREATE QUERY siteless_rows WITH (replicas = 1) AS SELECT n FROM siteless""");
+
+        runWithInput(formatRows("1,,10", "2,5,20"), "ingest", "siteless", "--on-error=skip", "--close")
+                .assertSuccess();
+
+        assertThat(readRecord("siteless")).isEqualTo("10");
+    }
+
     private static Instant getTimeAfter(int seconds) {
         return Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.MILLIS);
     }

@@ -2,6 +2,7 @@ package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,17 +18,34 @@ class UpgradedAgentTest extends SingleNodeFixture {
                 CREATE TABLE t (ts TIMESTAMP(6), id INT, n VARCHAR); CREATE STREAM 's' INTO t;
                 CREATE QUERY t_rows WITH (replicas = 1) AS SELECT id, n IS NULL AS is_null FROM t""").assertSuccess();
         SpooledRowsTest.startFollowing("t", writeFile("1,1,", "3,3,")).close();
-        try (DirectoryStream<Path> spools = Files.newDirectoryStream(directory.resolve("spool/t"))) {
-            for (Path spool : spools) {
-                Files.deleteIfExists(spool.resolve("run.v2"));
-                Files.delete(spool.resolve("input.v1.json"));
-            }
-        }
+        convertToLegacySpools("t");
         String input = formatRows("1,1,\"\"", "3,3,\"\"", "5,5,\"\"");
 
         runWithInput(input, "ingest", "t").assertSuccess();
         runWithInput(input, "ingest", "t", "--close").assertSuccess();
 
         assertThat(readRecord("t")).isEqualTo("1,true 3,true 5,false");
+    }
+
+    @Test
+    void emptyInputDoesNotEndTheBlockOfAnEarlierRelease() throws Exception {
+        createTable("blocks", 1);
+        Path file = writeFile("1,1,10", "4,1,40");
+        appendText(file, "#end " + formatTime(2) + "\n");
+        SpooledRowsTest.startFollowing("blocks", file, "--marker=#end").close();
+        convertToLegacySpools("blocks");
+
+        runWithInput("", "ingest", "blocks").assertSuccess();
+
+        assertThat(SpooledRowsTest.closeAndReadRecord("blocks", "3,1,30")).isEqualTo("1,11,10 1,11,30 1,11,40");
+    }
+
+    private static void convertToLegacySpools(String table) throws IOException {
+        try (DirectoryStream<Path> spools = Files.newDirectoryStream(directory.resolve("spool/" + table))) {
+            for (Path spool : spools) {
+                Files.deleteIfExists(spool.resolve("run.v2"));
+                Files.delete(spool.resolve("input.v1.json"));
+            }
+        }
     }
 }

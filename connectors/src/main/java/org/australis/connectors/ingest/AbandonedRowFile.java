@@ -77,6 +77,9 @@ final class AbandonedRowFile {
                 originCounts.addTo(hash, 1);
             }
         } catch (IOException exception) {
+            // A retry counts the lines again, since a part of them may have been written.
+            storedCountsByHash = null;
+            countsByOrigin.clear();
             throw new UncheckedIOException(
                     "cannot write " + path + " (" + exception + "); pass a writable directory with --spool", exception);
         }

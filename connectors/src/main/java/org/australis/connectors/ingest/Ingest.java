@@ -105,7 +105,8 @@ public final class Ingest {
         try (IngestProgress progress = new IngestProgress(
                         messages,
                         new AbandonedRowFile(root, target.getTable(), ConvertedRows.ABANDONED_SUFFIX, messages),
-                        new AbandonedRowFile(root, target.getTable(), ".rejected.jsonl", messages));
+                        new AbandonedRowFile(root, target.getTable(), ".rejected.jsonl", messages),
+                        directory != null);
                 SpoolRecovery recovery =
                         new SpoolRecovery(target, options, directory, stateFiles, boundaryFile, progress, messages);
                 Source source = target.openSource(createSourceOptions(directory)

@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.australis.client.source.PauseHandler;
 import org.australis.core.AustralisException;
@@ -25,6 +27,7 @@ final class IngestProgress implements AutoCloseable {
     private static final String ABANDONMENT_CAUSE = "rows of an abandoned span cannot enter the record";
 
     private final Consumer<String> messages;
+    private final boolean waitsForDisk;
     private final AbandonedRowFile rejectedRows;
     private final AbandonedRowFile abandonedRows;
     /** Messages from the client's loop, which must not wait for standard error. */
@@ -50,7 +53,12 @@ final class IngestProgress implements AutoCloseable {
     private String lastReport = "";
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the timer.
-    IngestProgress(Consumer<String> messages, AbandonedRowFile abandonedRows, AbandonedRowFile rejectedRows) {
+    IngestProgress(
+            Consumer<String> messages,
+            AbandonedRowFile abandonedRows,
+            AbandonedRowFile rejectedRows,
+            boolean hasSpool) {
+        waitsForDisk = hasSpool;
         this.rejectedRows = rejectedRows;
         this.abandonedRows = abandonedRows;
         this.messages = messages;
@@ -76,12 +84,30 @@ final class IngestProgress implements AutoCloseable {
     }
 
     void storeAbandonedRows(Batch rows) {
-        abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, this);
+        retryWrite(() -> abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, this));
     }
 
     /** Stores rows that leave a spool without being committed. */
     void storeRejectedRows(Batch rows, String cause) {
-        rejectedRows.appendRows(rows, cause, this);
+        retryWrite(() -> rejectedRows.appendRows(rows, cause, this));
+    }
+
+    /** With a spool, it repeats {@code write} until it succeeds, since an exit would lose the rows that are read but not spooled. */
+    void retryWrite(Runnable write) {
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+            try {
+                write.run();
+                return;
+            } catch (UncheckedIOException exception) {
+                if (!waitsForDisk || Thread.currentThread().isInterrupted()) {
+                    throw exception;
+                }
+                if (isFirstAttempt) {
+                    messages.accept(exception.getMessage() + " (" + exception.getCause() + "); retrying");
+                }
+                LockSupport.parkNanos(IngestTarget.RETRY_DELAY.toNanos());
+            }
+        }
     }
 
     /** Declares that a recovered spool has segments up to {@code time}, which the input may repeat. */

@@ -218,7 +218,8 @@ final class RowIntake implements ChunkFilter {
     /** Call it before anything of an added stream is spooled. */
     void listNewStreams() {
         if (directory != null) {
-            recovery.getRegistry().registerStreams(directory, unlistedStreams);
+            progress.retryWrite(
+                    () -> recovery.getRegistry().registerStreams(Objects.requireNonNull(directory), unlistedStreams));
         }
         unlistedStreams.clear();
     }
@@ -416,13 +417,14 @@ final class RowIntake implements ChunkFilter {
 
     private void storeInputState(RunDirectory.Failure failure) {
         if (directory != null && firstAcceptedRow != null) {
-            directory.storeInputState(new RunDirectory.InputState(
+            RunDirectory.InputState state = new RunDirectory.InputState(
                     firstAcceptedRow.time(),
                     InputLayout.fromOptions(target.getTable(), options.layoutOptions())
                                     .marker()
                             != null,
                     failure,
-                    options.findAnonymousPipeId()));
+                    options.findAnonymousPipeId());
+            progress.retryWrite(() -> Objects.requireNonNull(directory).storeInputState(state));
         }
     }
 

@@ -181,7 +181,9 @@ final class SpoolRecovery implements AutoCloseable {
 
     /** Supersedes the held rows of the failed runs whose input this run repeats, since its correction may change them. */
     void markCorrectedSpools(long firstRowTime) {
-        streamSpools().filter(spool -> isCorrected(spool, firstRowTime)).forEach(RecoveredSpool::markCorrected);
+        streamSpools()
+                .filter(spool -> isCorrected(spool, firstRowTime))
+                .forEach(spool -> progress.retryWrite(spool::markCorrected));
     }
 
     /** Returns whether a recovered segment of {@code stream} covers {@code time}. */
@@ -190,11 +192,11 @@ final class SpoolRecovery implements AutoCloseable {
                 .anyMatch(span -> span.from() <= time && time < span.to());
     }
 
-    /** Returns whether held rows wait for the marker of their block. */
+    /** Returns whether held rows wait for the marker of their block. A spool of an earlier release does not tell, so its rows may. */
     boolean hasIncompleteBlock() {
         return streamSpools()
                 .anyMatch(spool ->
-                        spool.inputState != null && spool.inputState.hasMarkers() && !spool.heldRows.isEmpty());
+                        (spool.inputState == null || spool.inputState.hasMarkers()) && !spool.heldRows.isEmpty());
     }
 
     /** Returns the time of the earliest held row that is not taken, or END. */

@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,15 +126,25 @@ final class StreamPump {
             intake.addRows(rows);
         }
         if (!rejections.isEmpty() && !log.skipsRows() && options.spoolsOnlyCopy()) {
-            for (Batch laterRows : feed.drainRows(rejections::add)) {
-                intake.addRows(laterRows);
-            }
+            spoolRemainingRows(feed, rejections);
             log.addRejections(rejections);
-        } else {
+        }
+        try {
             rejections.forEach(log::addRejection);
+        } catch (UncheckedIOException exception) {
+            if (options.spoolsOnlyCopy()) {
+                spoolRemainingRows(feed, rejections);
+            }
+            throw exception;
         }
         cutter.recordInputStart(feed.getInputStart());
         requireContiguousInput(feed);
+    }
+
+    private void spoolRemainingRows(RowFeed feed, List<Rejection> rejections) throws InterruptedException {
+        for (Batch rows : feed.drainRows(rejections::add)) {
+            intake.addRows(rows);
+        }
     }
 
     /** The gap before the input would be declared empty. With {@code --resume}, the user has accepted that. */

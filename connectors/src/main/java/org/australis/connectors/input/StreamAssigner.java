@@ -103,13 +103,14 @@ public final class StreamAssigner {
         if (table.streamColumn() >= 0) {
             values[table.streamColumn()] = stream.value();
         }
-        if (table.siteColumn() >= 0 && stream.site() != null) {
+        // Only a local run, which accepts any stream, also accepts any site for a stream without one.
+        if (table.siteColumn() >= 0 && (stream.site() != null || unknownStreamCause != null)) {
             Object site = values[table.siteColumn()];
             if (site != null && !site.equals(stream.site())) {
                 throw new ColumnException(
                         table.siteColumn(),
                         "the row has site " + Values.quoteText(site.toString()) + ", but stream '" + stream.name()
-                                + "' has site '" + stream.site() + "'");
+                                + (stream.site() == null ? "' has no site" : "' has site '" + stream.site() + "'"));
             }
             values[table.siteColumn()] = stream.site();
         }
