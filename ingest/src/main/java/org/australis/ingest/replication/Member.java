@@ -81,6 +81,11 @@ public final class Member {
         return replica.isMember();
     }
 
+    /** Returns whether this copy is from a backup, and has not taken part in a commit since. */
+    public boolean isRestored() {
+        return replica.isRestored();
+    }
+
     /** Returns whether this node is one of {@link PartitionEntry#standbys}, and has the disk space for that. */
     public boolean isStandby() {
         return getEntry().listActiveStandbys(replica.catalog.getSnapshot()).contains(replica.endpoint.name())

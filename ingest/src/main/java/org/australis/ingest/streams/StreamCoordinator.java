@@ -88,6 +88,10 @@ public final class StreamCoordinator {
         if (!member.isMember() || store.getCommitted().getStreams().isEmpty()) {
             throw createUnavailableError("the node has no copy");
         }
+        if (member.isRestored()) {
+            // A source would take the frontiers for current ones.
+            throw createUnavailableError("the node's copy is from a backup, and has not caught up");
+        }
     }
 
     public CompletableFuture<Boolean> probeFence() {
