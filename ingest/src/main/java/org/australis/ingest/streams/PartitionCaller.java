@@ -36,8 +36,14 @@ public final class PartitionCaller {
     }
 
     public <Q, R> CompletableFuture<R> call(PartitionId id, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        return call(catalog.getSnapshot().get(PartitionEntry.KIND, id.toString()), method, request, timeoutNanos);
+    }
+
+    /** {@code entry} may be from the leader's catalog, which can be ahead of this node's copy. */
+    private <Q, R> CompletableFuture<R> call(
+            PartitionEntry entry, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        startRound(id, method, request, endpoint.monotonicNanos() + timeoutNanos, result);
+        startRound(entry, method, request, endpoint.monotonicNanos() + timeoutNanos, result);
         return result;
     }
 
@@ -49,7 +55,7 @@ public final class PartitionCaller {
     CompletableFuture<TableFence> commitFences(List<PartitionEntry> partitions, long version) {
         return Futures.collectAll(partitions.stream()
                         .map(entry -> call(
-                                entry.id(),
+                                entry,
                                 StreamMethods.FENCE,
                                 new StreamMethods.FenceRequest(entry.id(), version),
                                 COMMIT_TIMEOUT_NANOS))
@@ -62,7 +68,7 @@ public final class PartitionCaller {
             List<PartitionEntry> partitions, boolean includeStreams, long timeoutNanos) {
         return Futures.collectAll(partitions.stream()
                         .map(entry -> call(
-                                        entry.id(),
+                                        entry,
                                         StreamMethods.DESCRIBE,
                                         new StreamMethods.DescribeRequest(entry.id(), includeStreams),
                                         timeoutNanos)
@@ -73,9 +79,10 @@ public final class PartitionCaller {
     }
 
     private <Q, R> void startRound(
-            PartitionId id, RpcMethod<Q, R> method, Q request, long deadlineNanos, CompletableFuture<R> result) {
-        List<String> members =
-                catalog.getSnapshot().get(PartitionEntry.KIND, id.toString()).members();
+            PartitionEntry entry, RpcMethod<Q, R> method, Q request, long deadlineNanos, CompletableFuture<R> result) {
+        PartitionId id = entry.id();
+        PartitionEntry localEntry = catalog.getSnapshot().find(PartitionEntry.KIND, id.toString());
+        List<String> members = (localEntry != null && localEntry.supersedes(entry) ? localEntry : entry).members();
         long timeoutNanos = Math.min(ROUND_TIMEOUT_NANOS, deadlineNanos - endpoint.monotonicNanos());
         Futures.addCallbacks(
                 HedgedCall.start(
@@ -89,7 +96,7 @@ public final class PartitionCaller {
                     if (error.code() != AustralisException.Code.UNAVAILABLE) {
                         result.completeExceptionally(error);
                     } else if (endpoint.monotonicNanos() < deadlineNanos) {
-                        startRound(id, method, request, deadlineNanos, result);
+                        startRound(entry, method, request, deadlineNanos, result);
                     } else {
                         result.completeExceptionally(new AustralisException(
                                 error.code(), "ingest partition " + id + " is unavailable: " + error.getMessage()));
