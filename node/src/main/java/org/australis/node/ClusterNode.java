@@ -21,7 +21,6 @@ import org.australis.dataflow.FragmentHost;
 import org.australis.dataflow.lane.WorkMeter;
 import org.australis.dataflow.scan.ScanErrors;
 import org.australis.ingest.IngestService;
-import org.australis.ingest.LocalPartitions;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
 import org.australis.node.admin.DrainFencer;
@@ -128,7 +127,7 @@ public final class ClusterNode {
         return catalog;
     }
 
-    public LocalPartitions getLocalPartitions() {
+    public IngestService getIngestService() {
         return ingest;
     }
 

@@ -94,7 +94,9 @@ final class FaultSchedule {
             if (!kind.losesData() || !(losesData || hasLatentDamage)) {
                 losesData |= kind.losesData();
                 hasLatentDamage |= kind.leavesLatentDamage() || kind == FaultKind.CORRUPT_DISK;
-                endTime = Math.max(endTime, context.scheduleRepair(kind.name(), faults.startFault(kind)));
+                endTime = Math.max(
+                        endTime,
+                        context.scheduleRepair(kind.name(), faults.startFault(kind), context.drawDurationNanos()));
             }
         }
         context.world().runFor(Math.max(0, endTime - context.world().getTime()) + Timestamps.SECOND);

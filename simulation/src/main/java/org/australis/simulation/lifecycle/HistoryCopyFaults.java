@@ -1,11 +1,17 @@
 package org.australis.simulation.lifecycle;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.time.Timestamps;
-import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.replication.Member;
 import org.australis.simulation.random.ClusterFaults;
 import org.australis.simulation.random.Fault;
 import org.australis.simulation.random.FaultKind;
@@ -24,7 +30,6 @@ final class HistoryCopyFaults {
     private static final long LOW_CAPACITY_BYTES = 128 << 20;
 
     private enum Action {
-        ERASE_COPY,
         RESTART_WITH_FULL_DISK,
         LOW_DISK_SPACE,
         HOLDER_SPLIT,
@@ -35,6 +40,7 @@ final class HistoryCopyFaults {
     private final RunContext context;
     private final SimulatedWorld world;
     private final ClusterFaults faults;
+    private final Map<PartitionId, Long> commitIndexesByPartition = new HashMap<>();
 
     HistoryCopyFaults(RunContext context, ClusterFaults faults) {
         this.context = context;
@@ -53,24 +59,18 @@ final class HistoryCopyFaults {
         }
 
         PartitionId id = context.drawElement(partitions).id();
-        long syncNanos = context.random().nextInt(2, 300) * Timestamps.MILLISECOND;
+        long syncNanos = context.random().nextInt(50, 400) * Timestamps.MILLISECOND;
         context.listNodes().forEach(node -> node.getDisk().setSyncLatency(syncNanos));
         long endTime = 0;
         for (int remainingCount = context.random().nextInt(4, 16); remainingCount > 0; remainingCount--) {
             PartitionEntry entry = getEntry(id);
             List<String> completeHolders = listCompleteHolders(entry);
             context.logEvent(entry + "; complete: " + completeHolders);
-            Action action = context.drawElement(List.of(Action.values()));
-            List<String> targets = context.random().nextInt(3) == 0
-                    ? completeHolders
-                    : List.of(context.drawElement(entry.listHolders()));
-            for (String node : targets) {
-                endTime = Math.max(
-                        endTime,
-                        context.scheduleRepair(action.name(), startFault(action, entry, world.getProcess(node))));
-            }
-            // The next fault follows a finished copy at once.
-            long deadline = world.getTime() + context.random().nextLong(12 * Timestamps.SECOND);
+            endTime = Math.max(endTime, startFaults(entry));
+            // The next faults follow a finished copy at once.
+            long deadline = world.getTime()
+                    + context.random().nextLong((completeHolders.size() > 1 ? 5 : 15) * Timestamps.SECOND);
+            completeHolders = listCompleteHolders(entry);
             while (world.getTime() < deadline && completeHolders.containsAll(listCompleteHolders(getEntry(id)))) {
                 world.runFor(100 * Timestamps.MILLISECOND);
             }
@@ -88,9 +88,38 @@ final class HistoryCopyFaults {
         context.waitUntil(() -> unfinished.get().isEmpty(), () -> "a history copy did not finish: " + unfinished.get());
     }
 
+    /** Mostly leaves one complete copy, and disturbs its holder and those who need it. Returns when the last fault ends. */
+    private long startFaults(PartitionEntry entry) {
+        List<String> holders = new ArrayList<>(entry.listHolders());
+        Collections.shuffle(holders, context.random());
+        long endTime = 0;
+        for (String name : holders) {
+            SimulatedProcess node = world.getProcess(name);
+            boolean isComplete = listCompleteHolders(entry).contains(name);
+            if (isComplete
+                    && hasOtherCompleteMember(entry, name)
+                    && context.random().nextInt(4) > 0) {
+                eraseCopy(entry, node);
+            } else if (context.random().nextInt(isComplete || entry.members().contains(name) ? 3 : 8) == 0) {
+                Action action = !isComplete && context.random().nextBoolean()
+                        ? Action.LOW_DISK_SPACE
+                        : context.drawElement(List.of(Action.values()));
+                long durationNanos =
+                        context.random().nextLong((action == Action.LOW_DISK_SPACE ? 50 : 25) * Timestamps.SECOND);
+                endTime = Math.max(
+                        endTime, context.scheduleRepair(action.name(), startFault(action, entry, node), durationNanos));
+            }
+        }
+        return endTime;
+    }
+
+    private boolean hasOtherCompleteMember(PartitionEntry entry, String node) {
+        return listCompleteHolders(entry).stream()
+                .anyMatch(name -> !name.equals(node) && entry.members().contains(name));
+    }
+
     private Fault startFault(Action action, PartitionEntry entry, SimulatedProcess node) {
         return switch (action) {
-            case ERASE_COPY -> eraseCopy(entry, node);
             case RESTART_WITH_FULL_DISK -> {
                 node.crash();
                 Fault fault = limitCapacity(node, 0);
@@ -119,33 +148,34 @@ final class HistoryCopyFaults {
     }
 
     /** Deletes only the partition's files, so that the catalog and the fragments keep their copies. */
-    private Fault eraseCopy(PartitionEntry entry, SimulatedProcess node) {
-        if (!node.isRunning()
-                || listCompleteHolders(entry).stream()
-                        .noneMatch(name ->
-                                !name.equals(node.getName()) && entry.members().contains(name))) {
-            return new Fault(node.getName() + " is skipped", () -> {});
-        }
-
-        node.getEnvironment().storage().delete("ingest/" + entry.id());
+    private void eraseCopy(PartitionEntry entry, SimulatedProcess node) {
+        context.logEvent("deletion of " + entry.id() + " on " + node.getName());
+        node.getEnvironment()
+                .storage()
+                .delete("ingest/" + entry.id().table() + "@" + entry.id().region());
         node.crash();
-        return new Fault(node.getName(), () -> ClusterFaults.restartIfDown(node));
+        world.schedule(context.random().nextLong(4 * Timestamps.SECOND), () -> ClusterFaults.restartIfDown(node));
     }
 
     private PartitionEntry getEntry(PartitionId id) {
         return context.cluster().getCatalog().get(PartitionEntry.KIND, id.toString());
     }
 
-    /** Returns the running holders whose log reaches back to its first entry. */
+    /** Returns the running holders whose disk has every committed entry. */
     private List<String> listCompleteHolders(PartitionEntry entry) {
-        return entry.listHolders().stream()
-                .filter(name -> {
-                    PartitionView view =
-                            context.cluster().getNode(name).getLocalPartitions().findStoredPartition(entry.id());
-                    return world.getProcess(name).isRunning()
-                            && view != null
-                            && view.getRetainedFrom() == Timestamps.BEGINNING;
-                })
-                .toList();
+        Map<String, EntryLog> logsByNode = new TreeMap<>();
+        for (String name : entry.listHolders()) {
+            Member member = context.cluster().getNode(name).getIngestService().findMember(entry.id());
+            if (member != null && world.getProcess(name).isRunning()) {
+                logsByNode.put(name, member.getStore().getLog());
+                commitIndexesByPartition.merge(
+                        entry.id(), member.getStore().getCommitted().getLastIndex(), Math::max);
+            }
+        }
+        logsByNode
+                .values()
+                .removeIf(log -> !log.getGaps().isEmpty()
+                        || log.getSyncedIndex() < commitIndexesByPartition.getOrDefault(entry.id(), 0L));
+        return List.copyOf(logsByNode.keySet());
     }
 }

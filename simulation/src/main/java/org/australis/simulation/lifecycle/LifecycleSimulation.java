@@ -118,7 +118,8 @@ public final class LifecycleSimulation implements SeededSimulation {
                 cluster,
                 new StatementRunner(world, cluster),
                 random,
-                random.nextBoolean() ? 0 : SimulatedWorld.WALL_CLOCK_ORIGIN);
+                random.nextBoolean() ? 0 : SimulatedWorld.WALL_CLOCK_ORIGIN,
+                random.nextInt(4) == 0 ? 20 * Timestamps.SECOND : 0);
         context.logEvent(context.profile() + ", " + topology + ", " + world.getCapacities() + ", round trip "
                 + Durations.formatDuration(roundTripNanos));
         return context;

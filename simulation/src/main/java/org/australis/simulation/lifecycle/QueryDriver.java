@@ -181,7 +181,7 @@ final class QueryDriver {
     private String drawOptions(QueryShape shape) {
         mayFail |= shape.kind() == QueryShape.Kind.DISTINCT_PAIRS;
         return "placement = '" + context.drawElement(List.of("fused", "staged", "scattered")) + "', parallelism = "
-                + context.random().nextInt(1, 3);
+                + context.random().nextInt(1, 3) + ", replicas = " + context.drawElement(List.of(2, 2, 3));
     }
 
     private void repeatAfterConflict(String sql) {
@@ -218,12 +218,11 @@ final class QueryDriver {
         long maxBoundary = versionsByNumber.values().stream()
                 .mapToLong(version -> version.isConfirmed()
                         ? version.boundary()
-                        : context.eventTimeOrigin()
-                                + version.requestTime()
+                        : context.computeMaxEventTime(version.requestTime())
                                 + QueryShape.WINDOW_SECONDS * Timestamps.SECOND)
                 .max()
                 .orElseThrow();
-        return Math.max(context.getEventTime(), maxBoundary) - RETENTION_NANOS;
+        return Math.max(context.computeMaxEventTime(context.world().getTime()), maxBoundary) - RETENTION_NANOS;
     }
 
     private boolean isExpired(RecordSubscriber subscriber) {

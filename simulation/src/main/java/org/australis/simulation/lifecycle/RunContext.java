@@ -20,6 +20,7 @@ import org.australis.testkit.SimulatedWorld;
  * What the actors of one seed share.
  *
  * @param eventTimeOrigin the event time at the world's time 0
+ * @param maxClockLeadNanos how far a source's clock may be ahead
  */
 record RunContext(
         SimulatedWorld world,
@@ -28,12 +29,18 @@ record RunContext(
         SimulatedCluster cluster,
         StatementRunner statements,
         RandomGenerator random,
-        long eventTimeOrigin) {
+        long eventTimeOrigin,
+        long maxClockLeadNanos) {
     /** Longer than the longest backoff of the product. */
     private static final long STALL_TIMEOUT_NANOS = 700 * Timestamps.SECOND;
 
     long getEventTime() {
         return eventTimeOrigin + world.getTime();
+    }
+
+    /** Returns the latest event time that a source can have sent at {@code worldTime}. */
+    long computeMaxEventTime(long worldTime) {
+        return eventTimeOrigin + worldTime + maxClockLeadNanos;
     }
 
     <T> T drawElement(List<T> elements) {
@@ -61,8 +68,7 @@ record RunContext(
     }
 
     /** Logs a fault that has started, schedules its end, and returns the time of that. */
-    long scheduleRepair(String kind, Fault fault) {
-        long durationNanos = drawDurationNanos();
+    long scheduleRepair(String kind, Fault fault, long durationNanos) {
         long endTime = world.getTime() + durationNanos;
         logEvent(kind + " " + fault.description() + " until " + endTime / Timestamps.MILLISECOND + " ms");
         world.schedule(durationNanos, fault.repair());

@@ -26,6 +26,7 @@ final class StreamDriver implements StreamHistory {
     private static final int BURST_ROW_COUNT = 28;
 
     private static final long MAX_BACKFILL_SECONDS = 60;
+    private static final long RESEND_DELAY_NANOS = 2 * Timestamps.SECOND;
 
     private final RunContext context;
     private final Endpoint endpoint;
@@ -37,6 +38,8 @@ final class StreamDriver implements StreamHistory {
     private long boundary = Timestamps.BEGINNING;
     private long nextSecond;
     private long silenceEnd;
+    private long clockLeadNanos;
+    private long nextDelayNanos;
     private int nextRowCount = 1;
     private int outstandingCount;
     private long requestTime = Timestamps.END;
@@ -153,6 +156,17 @@ final class StreamDriver implements StreamHistory {
         }
     }
 
+    /** Leaves a hole until the segment is sent. */
+    void delayNextSegment(long delayNanos) {
+        context.logEvent("hole in " + this + " for " + delayNanos / Timestamps.MILLISECOND + " ms");
+        nextDelayNanos = delayNanos;
+    }
+
+    void setClockLead(long leadNanos) {
+        context.logEvent("clock of " + this + " leads by " + leadNanos / Timestamps.MILLISECOND + " ms");
+        clockLeadNanos = leadNanos;
+    }
+
     void sendBurst() {
         context.logEvent("burst in " + this);
         nextRowCount = BURST_ROW_COUNT;
@@ -206,9 +220,11 @@ final class StreamDriver implements StreamHistory {
             return;
         }
 
-        while (context.world().getTime() >= silenceEnd && nextSecond < context.getEventTime() / Timestamps.SECOND) {
+        while (context.world().getTime() >= silenceEnd
+                && nextSecond < (context.getEventTime() + clockLeadNanos) / Timestamps.SECOND) {
             long second = nextSecond++;
-            sendSegment(new Span(boundary, nextSecond * Timestamps.SECOND), second, nextRowCount);
+            scheduleSegment(nextDelayNanos, new Span(boundary, nextSecond * Timestamps.SECOND), second, nextRowCount);
+            nextDelayNanos = 0;
             boundary = nextSecond * Timestamps.SECOND;
             nextRowCount = 1;
         }
@@ -234,20 +250,20 @@ final class StreamDriver implements StreamHistory {
 
     private void handleError(AustralisException error, Span span, long second, int rowCount) {
         if (error.code() == AustralisException.Code.UNAVAILABLE) {
-            scheduleResend(span, second, rowCount);
+            scheduleSegment(RESEND_DELAY_NANOS, span, second, rowCount);
         } else if (error.code() == AustralisException.Code.TRIMMED) {
             (mayHaveAbandonedSpan ? uncertainSeconds : acknowledgedSeconds)
                     .addAll(Collections.nCopies(rowCount, second));
         } else if (error.code() != AustralisException.Code.CONFLICT || !mayHaveAbandonedSpan) {
             context.world().fail(error);
         } else if (!isClosed) {
-            scheduleResend(span, second, 0);
+            scheduleSegment(RESEND_DELAY_NANOS, span, second, 0);
         }
     }
 
-    private void scheduleResend(Span span, long second, int rowCount) {
+    private void scheduleSegment(long delayNanos, Span span, long second, int rowCount) {
         outstandingCount++;
-        context.world().schedule(2 * Timestamps.SECOND, () -> {
+        context.world().schedule(delayNanos, () -> {
             outstandingCount--;
             sendSegment(span, second, rowCount);
         });

@@ -34,6 +34,8 @@ final class Workload {
         SUSPEND_SOURCE,
         RESTART_SOURCE,
         SEND_BURST,
+        DELAY_SEGMENT,
+        STEP_SOURCE_CLOCK,
         CREATE_QUERY,
         REPLACE_QUERY,
         REPLACE_QUERY_OPTIONS,
@@ -121,7 +123,9 @@ final class Workload {
                 table, IntStream.rangeClosed(1, STREAMS_PER_TABLE).boxed().toList());
         audit.createQuery(new QueryShape(QueryShape.Kind.FILTER, all, all), "earliest");
         context.waitUntil(audit::isCreated, () -> "the audit of " + table + " was not created");
-        if (audit.getStart() > Timestamps.subtract(context.getEventTime(), retentionNanos)) {
+        if (audit.getStart()
+                > Timestamps.subtract(
+                        context.computeMaxEventTime(context.world().getTime()), retentionNanos)) {
             throw new ViolationError(
                     Violation.Severity.SAFETY,
                     "table " + table + " is trimmed up to " + Timestamps.format(audit.getStart())
@@ -155,7 +159,11 @@ final class Workload {
     private void scheduleAction() {
         timer = context.world()
                 .schedule(
-                        random.nextLong(random.nextInt(3) == 0 ? Timestamps.SECOND / 2 : 5 * Timestamps.SECOND), () -> {
+                        random.nextLong(
+                                random.nextInt(3) == 0
+                                        ? Timestamps.SECOND / 2
+                                        : (context.profile() == Profile.HISTORY_COPY ? 30 : 5) * Timestamps.SECOND),
+                        () -> {
                             Action action = context.drawElement(actions);
                             boolean createsStream =
                                     action == Action.CREATE_STREAM || action == Action.CREATE_STREAM_TWICE;
@@ -189,6 +197,9 @@ final class Workload {
             case SUSPEND_SOURCE -> stream.suspendSource(context.drawDurationNanos());
             case RESTART_SOURCE -> stream.restartSource();
             case SEND_BURST -> stream.sendBurst();
+            case DELAY_SEGMENT -> stream.delayNextSegment(context.drawDurationNanos());
+            case STEP_SOURCE_CLOCK ->
+                stream.setClockLead(random.nextLong(-20 * Timestamps.SECOND, context.maxClockLeadNanos()));
             case CREATE_QUERY -> createQuery();
             case REPLACE_QUERY -> query.replaceQuery(drawShape());
             case REPLACE_QUERY_OPTIONS -> query.replaceQuery(null);
