@@ -7,6 +7,8 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.australis.ingest.replication.Member;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedNetwork;
 import org.australis.testkit.SimulatedProcess;
@@ -61,6 +63,17 @@ class HistoryLossTest {
 
         third.resume();
         site.finishAndVerify();
+    }
+
+    @Test
+    void copyCountsAsCompleteOnlyOnceItsLastChunkIsDurable() {
+        Member member =
+                Objects.requireNonNull(cluster.findMember(startSlowCopy().getName()));
+
+        world.runUntil(() -> member.getStore().getLog().getGaps().isEmpty(), 120 * SECOND);
+
+        assertThat(member.isHistoryComplete()).isFalse();
+        world.runUntil(member::isHistoryComplete, SECOND);
     }
 
     @Test

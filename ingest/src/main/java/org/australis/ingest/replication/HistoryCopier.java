@@ -74,7 +74,8 @@ final class HistoryCopier implements PeerSession.Handler {
 
     boolean isComplete() {
         Request current = createRequest();
-        return current.gaps().isEmpty() || current.equals(exhaustedRequest);
+        // The log has a copied chunk before its name is durable.
+        return !storing && (current.gaps().isEmpty() || current.equals(exhaustedRequest));
     }
 
     boolean isStoring() {
