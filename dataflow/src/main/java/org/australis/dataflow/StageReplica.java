@@ -649,7 +649,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         long end = query.getEntry().span().to();
         return end == Timestamps.END || query.hasOnlyEmptySuccessors()
                 ? "query " + query.getEntry().resolveQueryName()
-                        + (query.hasIncompleteDrain()
+                        + (query.hasIncompleteDrain() || getLoggedFrontier() < query.findOutputEnd()
                                 ? " failed at the end of its record, and was dropped"
                                 : " was dropped")
                 : "the record has a gap, because version " + query.getEntry().name() + " stopped before "
