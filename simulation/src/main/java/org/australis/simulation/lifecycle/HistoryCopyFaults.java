@@ -41,6 +41,7 @@ final class HistoryCopyFaults {
     private final SimulatedWorld world;
     private final ClusterFaults faults;
     private final Map<PartitionId, Long> commitIndexesByPartition = new HashMap<>();
+    private long syncNanos;
 
     HistoryCopyFaults(RunContext context, ClusterFaults faults) {
         this.context = context;
@@ -59,7 +60,7 @@ final class HistoryCopyFaults {
         }
 
         PartitionId id = context.drawElement(partitions).id();
-        long syncNanos = context.random().nextInt(50, 400) * Timestamps.MILLISECOND;
+        syncNanos = context.random().nextInt(50, 400) * Timestamps.MILLISECOND;
         context.listNodes().forEach(node -> node.getDisk().setSyncLatency(syncNanos));
         long endTime = 0;
         for (int remainingCount = context.random().nextInt(4, 16); remainingCount > 0; remainingCount--) {
@@ -153,7 +154,9 @@ final class HistoryCopyFaults {
         node.getEnvironment()
                 .storage()
                 .delete("ingest/" + entry.id().table() + "@" + entry.id().region());
-        node.crash();
+        // A power loss must not undo the deletion.
+        node.restoreDisk(node.getDisk().copy());
+        node.getDisk().setSyncLatency(syncNanos);
         world.schedule(context.random().nextLong(4 * Timestamps.SECOND), () -> ClusterFaults.restartIfDown(node));
     }
 
@@ -167,7 +170,9 @@ final class HistoryCopyFaults {
         for (String name : entry.listHolders()) {
             Member member = context.cluster().getNode(name).getIngestService().findMember(entry.id());
             if (member != null && world.getProcess(name).isRunning()) {
-                logsByNode.put(name, member.getStore().getLog());
+                if (member.isHistoryComplete()) {
+                    logsByNode.put(name, member.getStore().getLog());
+                }
                 commitIndexesByPartition.merge(
                         entry.id(), member.getStore().getCommitted().getLastIndex(), Math::max);
             }
