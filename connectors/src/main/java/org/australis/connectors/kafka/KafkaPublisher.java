@@ -124,7 +124,14 @@ public final class KafkaPublisher {
             if (!records.isEmpty()) {
                 commitRecords(producer, records, encoder.saveState(), false);
             }
+            if (!isCompleteDrop(String.valueOf(exception.getMessage()), output.query())) {
+                throw exception;
+            }
         }
+    }
+
+    static boolean isCompleteDrop(String errorMessage, String query) {
+        return errorMessage.endsWith("query " + query + " was dropped");
     }
 
     /** A transaction ends before each wait for an event, since consumers cannot read past an open one. */
