@@ -1,5 +1,6 @@
 package org.australis.runtime;
 
+import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -17,6 +18,13 @@ public final class NettyTransports {
 
     public static IoHandlerFactory createIoHandlerFactory() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    /** Bounds the bytes that wait in the kernel's send buffer, but not those in flight. Only epoll supports it. */
+    public static void limitUnsentBytes(Channel channel, long maxBytes) {
+        if (channel instanceof EpollSocketChannel socket) {
+            socket.config().setTcpNotSentLowAt(maxBytes);
+        }
     }
 
     public static Class<? extends SocketChannel> getSocketChannelClass() {

@@ -32,7 +32,6 @@ class SlowReaderCorrectionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N101", withExceptions = AssertionError.class)
     void liveRowsDoNotWaitUntilTheReaderHasReadACorrection() {
         assertFreshCorrection(0);
     }

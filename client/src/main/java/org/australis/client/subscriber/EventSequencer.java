@@ -17,6 +17,7 @@ import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a feed into events. It holds tentative segments back until the stable output of every replica is late, so a
@@ -24,6 +25,9 @@ import org.australis.protocol.feed.MissingInputs;
  */
 final class EventSequencer {
     private static final int STEPS_PER_LANE_STEP = 4;
+    /** Each step decodes its whole segment. */
+    private static final int MAX_STEPS_PER_SEGMENT = 16;
+
     private static final long CORRECTING_NANOS = Timestamps.SECOND;
 
     private final Clock clock;
@@ -35,6 +39,7 @@ final class EventSequencer {
     private final Consumer<QueryEvent> listener;
     private final OriginTimeline timeline;
     private final LatenessDetector lateness;
+    private final CorrectionPacer pacer;
     /** The tentative spans that have been delivered and not undone. */
     private final SpanSet deliveredSpans = new SpanSet();
     /** The spans beyond the stable frontier whose current content has not been delivered. */
@@ -64,6 +69,7 @@ final class EventSequencer {
         this.backlog = backlog;
         this.listener = listener;
         timeline = new OriginTimeline(holdNanos);
+        pacer = new CorrectionPacer(holdNanos);
         lateness = new LatenessDetector(clock, timeline);
         stableFrontier = feed.getStableFrontier();
         lastProgressNanos = clock.monotonicNanos();
@@ -118,14 +124,39 @@ final class EventSequencer {
     boolean deliverNext(Runnable statusListener) {
         timeline.advanceClock(clock.monotonicNanos());
         pendingSpans.remove(Timestamps.BEGINNING, feed.getStableFrontier());
+        pacer.recordProgress(clock.monotonicNanos(), stableFrontier, feed.getStableFrontier(), feed.getLiveFrontier());
+        Span live = pacer.allowsLiveOutput() ? findLiveSpanBehindCorrection() : null;
+        if (live != null) {
+            return tryDeliverTentative(live, statusListener);
+        }
         Span pending = pendingSpans.findLast();
         if (pending != null && isLate()) {
-            return tryDeliverTentative(pending, statusListener);
+            return tryDeliverTentative(selectLivePart(pending), statusListener);
         }
         if (stableFrontier < feed.getStableFrontier()) {
             return tryDeliverStable();
         }
         return false;
+    }
+
+    /** Returns the newest undelivered span that is stable, if it would wait for more than one step of a correction. */
+    private @Nullable Span findLiveSpanBehindCorrection() {
+        if (deliveredSpans.isEmpty() || feed.getStableFrontier() == Timestamps.END) {
+            return null;
+        }
+        List<Span> gaps = deliveredSpans.findGaps(stableFrontier, feed.getStableFrontier());
+        long start = gaps.isEmpty() ? stableFrontier : gaps.getLast().from();
+        return start > stableFrontier && feed.findStepEnd(stableFrontier, start, stepRowCount) < start
+                ? gaps.getLast()
+                : null;
+    }
+
+    /** Returns the part of {@code pending} after the delivered output if there is one, so that it precedes a revision. */
+    private Span selectLivePart(Span pending) {
+        Span newest = deliveredSpans.findLast();
+        return newest != null && pending.from() < newest.to() && newest.to() < pending.to()
+                ? new Span(newest.to(), pending.to())
+                : pending;
     }
 
     private boolean isLate() {
@@ -138,6 +169,7 @@ final class EventSequencer {
         if (!hasMemoryFor.test(feed.read(stableFrontier, end))) {
             return false;
         }
+        end = findCorrectionStepEnd(stableFrontier, end);
         Batch rows = RowOrder.sort(Batch.concatenate(removeStableRows(end)));
         long from = stableFrontier;
         stableFrontier = end;
@@ -148,6 +180,35 @@ final class EventSequencer {
         deliveredSpans.remove(from, end);
         listener.accept(new QueryEvent.Stable(from, end, rows));
         return true;
+    }
+
+    /**
+     * Returns the end of a step that replaces delivered rows, or {@code limit} for any other. One segment can hold many
+     * seconds of a reader's work, and live output waits for the whole step.
+     */
+    private long findCorrectionStepEnd(long from, long limit) {
+        if (deliveredSpans.intersect(from, limit).isEmpty()) {
+            return limit;
+        }
+        List<Segment> segments = feed.read(from, limit);
+        long maxRowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
+        if (maxRowCount <= 2L * stepRowCount) {
+            return limit;
+        }
+        long remainingRowCount = Math.max(stepRowCount, maxRowCount / MAX_STEPS_PER_SEGMENT);
+        long lastTime = from;
+        for (Segment segment : segments) {
+            for (Batch part : segment.decodeParts()) {
+                for (int row = 0; row < part.rowCount(); row++) {
+                    if (remainingRowCount-- > 0) {
+                        lastTime = part.times()[row];
+                    } else if (part.times()[row] > lastTime) {
+                        return part.times()[row];
+                    }
+                }
+            }
+        }
+        return limit;
     }
 
     /** The encoded rows are freed before the caller copies the decoded ones. */
@@ -163,6 +224,7 @@ final class EventSequencer {
         if (!hasMemoryFor.test(feed.read(pending.from(), end))) {
             return false;
         }
+        end = findCorrectionStepEnd(pending.from(), end);
         long rowCount = 0;
         for (List<Segment> versions : merger.readVersions(pending.from(), end)) {
             Segment first = versions.getFirst();

@@ -33,6 +33,8 @@ public final class HttpServer implements AutoCloseable {
     static final int MAX_REQUEST_LINE_BYTES = 4096;
     static final int MAX_HEADER_BYTES = 8192;
     private static final int READ_TIMEOUT_SECONDS = 60;
+    /** A live event cannot overtake the bytes of a correction that a slow subscriber's socket holds. */
+    private static final int MAX_UNSENT_BYTES = 128 << 10;
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NettyTransports.createIoHandlerFactory());
@@ -84,6 +86,7 @@ public final class HttpServer implements AutoCloseable {
         if (!limiter.tryAdmit(channel)) {
             return;
         }
+        NettyTransports.limitUnsentBytes(channel, MAX_UNSENT_BYTES);
         if (tls != null) {
             channel.pipeline().addLast(tls.createHttpHandler(channel));
         }
