@@ -12,6 +12,7 @@ import orjson
 from urllib3.exceptions import HTTPError
 
 from australis._errors import AustralisError
+from australis._held_versions import HeldVersions
 from australis._schema import JsonObject, QueryDescription, parse_query_description
 from australis._stall_monitor import StallMonitor, lacks_replica
 from australis._time import BEGINNING, END, convert_to_nanoseconds, format_time
@@ -35,17 +36,22 @@ def read_events(
 ) -> Generator[JsonObject, None, None]:
     """Yield the events of `[start, until)` until that span is stable, or `transport` is closed.
 
-    The first span after a reconnection is preceded by an undo of all tentative rows. Raises `unavailable` on a
-    connection failure after `timeout` seconds without stable output.
+    Raises `unavailable` on a connection failure after `timeout` seconds without stable output.
     """
-    frontier = tentative_end = start
+    with closing(HeldVersions()) as held_versions:
+        yield from _read_connections(transport, query, start, until, timeout, held_versions)
+
+
+def _read_connections(
+    transport: Transport, query: QueryDescription, start: int, until: int, timeout: float, held_versions: HeldVersions
+) -> Generator[JsonObject, None, None]:
+    frontier = start
     deadline = time.monotonic() + timeout
     while frontier < until and not transport.closed:
-        needs_undo = tentative_end > frontier
         node_index = transport.node_index
         attempt_time = time.monotonic()
         try:
-            with closing(_read_connection(transport, node_index, query, frontier, until)) as events:
+            with closing(_read_connection(transport, node_index, query, frontier, until, held_versions)) as events:
                 for event in events:
                     if transport.closed:
                         return
@@ -54,15 +60,12 @@ def read_events(
                             raise AustralisError("unavailable", "the node reaches no replica of a fragment")
                         yield event
                     elif convert_to_nanoseconds(event["from"], BEGINNING) < until:
-                        if needs_undo:
-                            needs_undo = False
-                            yield {"type": "undo", "from": format_time(frontier), "to": format_time(tentative_end)}
                         end = _clip_event(event, until)
                         if event["type"] == "stable":
                             frontier = end
                             deadline = time.monotonic() + timeout
-                        tentative_end = max(tentative_end, end)
-                        yield event
+                        if event["type"] != "undo":
+                            yield from held_versions.merge_event(event)
                         if frontier == until:
                             return
                     elif event["type"] == "stable":
@@ -80,7 +83,7 @@ def read_events(
 
 
 def _read_connection(
-    transport: Transport, node_index: int, query: QueryDescription, start: int, until: int
+    transport: Transport, node_index: int, query: QueryDescription, start: int, until: int, held_versions: HeldVersions
 ) -> Generator[JsonObject, None, None]:
     path = format_query_path(query.name)
     described = parse_query_description(transport.open_response(node_index, path, _SILENCE_TIMEOUT_SECONDS).json())
@@ -99,6 +102,7 @@ def _read_connection(
         if is_older:
             # A node with a current catalog would have refused the cursor.
             raise AustralisError("unavailable", f"the node has a stale catalog with an earlier query {query.name!r}")
+        held_versions.begin_connection(described.id)
         stall_monitor = StallMonitor(transport, node_index, f"{path}/status", start)
         for line in _split_lines(response.stream(None)):
             event = json.loads(line, parse_float=str) if has_decimals else orjson.loads(line)

@@ -83,6 +83,15 @@ final class EventSequencer {
         deliveredSpans.remove(Timestamps.BEGINNING, stableFrontier);
     }
 
+    /** Takes over from a sequencer of the same feed, which has discarded its segments from {@code boundary} on. */
+    void adoptProgress(EventSequencer previous, long boundary) {
+        stableFrontier = previous.stableFrontier;
+        previous.pendingSpans
+                .intersect(Timestamps.BEGINNING, boundary)
+                .forEach(span -> pendingSpans.add(span.from(), span.to()));
+        adoptDeliveredSpans(previous);
+    }
+
     void recordSegment(Segment segment, List<Span> changedSpans, long originNanos) {
         timeline.record(segment.from(), segment.to(), originNanos);
         if (pendingSpans.isEmpty()) {

@@ -176,10 +176,10 @@ public final class QuerySubscription {
                             + Timestamps.format(sequencer.getStableFrontier()) + " has been delivered"));
             return;
         }
+        AdminMethods.QueryVersions known = versions;
         versions = described;
-        if (hasNewVersion && sequencer != null) {
-            // The feed may hold tentative output of the old version beyond the boundary.
-            openFeed(described.versions().getLast(), sequencer.getStableFrontier());
+        if (hasNewVersion && known != null && sequencer != null) {
+            discardReplacedOutput(known.versions().getLast().id(), described, sequencer);
         }
         AdminMethods.QueryDescription description = selectVersion(described);
         if (previous == null) {
@@ -189,6 +189,22 @@ public final class QuerySubscription {
             receiver.setReplicas(listener.selectReplicas(description.outputNodes()));
         }
         poll();
+    }
+
+    /** Discards the output that versions after {@code knownId} replace. Earlier tentative rows stay, since the replicas may now lack their input. */
+    private void discardReplacedOutput(long knownId, AdminMethods.QueryVersions described, EventSequencer previous) {
+        long boundary = described.versions().stream()
+                .filter(version -> version.id() > knownId)
+                .mapToLong(AdminMethods.QueryDescription::start)
+                .reduce(Timestamps.END, Math::min);
+        if (Objects.requireNonNull(feed).getStableFrontier() >= boundary) {
+            openFeed(described.versions().getLast(), previous.getStableFrontier());
+            return;
+        }
+        disconnect();
+        Objects.requireNonNull(merger).discardFrom(boundary);
+        sequencer = createSequencer(described.versions().getLast(), previous.getStableFrontier());
+        sequencer.adoptProgress(previous, boundary);
     }
 
     /** Returns whether {@code described} is the cursor's query, and no older than what is known. Only a stale answer is no failure. */
@@ -256,17 +272,21 @@ public final class QuerySubscription {
                         spoolDirectory + "/version-" + (index + 1),
                         endpoint.capacities().blockBytes()));
         EventSequencer previous = sequencer;
-        sequencer = new EventSequencer(
+        sequencer = createSequencer(description, start);
+        if (previous != null) {
+            sequencer.adoptDeliveredSpans(previous);
+        }
+    }
+
+    private EventSequencer createSequencer(AdminMethods.QueryDescription description, long start) {
+        return new EventSequencer(
                 endpoint.environment().clock(),
-                feed,
-                merger,
+                Objects.requireNonNull(feed),
+                Objects.requireNonNull(merger),
                 description.maxDelayNanos() / 2,
                 describeOutput(description, MissingInput.Cause.BACKLOG, start),
                 segments -> requestMemory(segments, description),
                 this::deliver);
-        if (previous != null) {
-            sequencer.adoptDeliveredSpans(previous);
-        }
     }
 
     private FeedReceiver connect(AdminMethods.QueryDescription description, Feed target) {

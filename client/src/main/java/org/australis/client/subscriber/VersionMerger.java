@@ -80,6 +80,12 @@ final class VersionMerger {
         return versionsBySpan;
     }
 
+    /** Like {@link Feed#discardFrom}, for all versions. */
+    void discardFrom(long time) {
+        feed.discardFrom(time);
+        overlays.forEach(overlay -> overlay.remove(time, Timestamps.END));
+    }
+
     /** Closes the feed and deletes the further versions. */
     void close() {
         feed.close();

@@ -379,6 +379,12 @@ public final class Feed {
         }
     }
 
+    /** Discards the segments from {@code time} on, which must not be before the stable frontier. */
+    public void discardFrom(long time) {
+        overlay.remove(time, Timestamps.END);
+        liveFrontier = Math.min(liveFrontier, time);
+    }
+
     /** Continues at {@code time} if the stable prefix ends before it. The owner needs nothing earlier any more. */
     public void skipTo(long time) {
         if (time > log.getEnd()) {

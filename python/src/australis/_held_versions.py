@@ -1,0 +1,149 @@
+"""Keeps delivered tentative rows across a reconnection, since the next node may lack their input."""
+
+import json
+import sqlite3
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+
+from australis._events import list_versions
+from australis._schema import JsonObject
+from australis._time import BEGINNING, END, convert_to_nanoseconds, format_time
+
+
+class HeldVersions:
+    """The versions of each delivered tentative span, in a temporary database that spills to disk.
+
+    A node merges the versions of one connection. A version of an earlier connection is removed only for one that
+    lacks no input, or that has all of its rows and lacks no other input.
+    """
+
+    def __init__(self) -> None:
+        self._database = sqlite3.connect("", check_same_thread=False)
+        self._database.execute("PRAGMA journal_mode = OFF")
+        self._database.execute("CREATE TABLE spans (start INTEGER PRIMARY KEY, end INTEGER, versions TEXT)")
+        self._connection_index = 0
+        self._query_id = 0
+
+    def begin_connection(self, query_id: int) -> None:
+        """The versions of another `query_id` are not kept, since they may lie beyond the boundary of a replacement."""
+        self._connection_index += 1
+        self._query_id = query_id
+
+    def merge_event(self, event: JsonObject) -> Iterator[JsonObject]:
+        """Yield the events for a stable or tentative `event`, including their undos."""
+        start, end = convert_to_nanoseconds(event["from"], BEGINNING), convert_to_nanoseconds(event["to"], END)
+        self._split_span(end)
+        if event["type"] == "stable":
+            [(held_start,)] = self._database.execute("SELECT MIN(start) FROM spans")
+            if self._database.execute("DELETE FROM spans WHERE start < ?", [end]).rowcount:
+                yield _create_span_event("undo", min(start, held_start), end)
+            yield event
+            return
+        self._split_span(start)
+        held_spans = self._remove_spans(start, end)
+        origin = {"connection_index": self._connection_index, "query_id": self._query_id}
+        received = [
+            origin | {"rows": [event["rows"][index] for index in indexes], "missing": missing}
+            for indexes, missing in list_versions(event)
+        ]
+        earlier_by_span = {
+            (held_start, held_end): earlier
+            for held_start, held_end, encoded in held_spans
+            if (earlier := list(filter(self._is_of_earlier_connection, json.loads(encoded))))
+        }
+        for span in pairwise(sorted({start, end}.union(*earlier_by_span))):
+            versions = received
+            if earlier_by_span:
+                versions = _merge_versions(earlier_by_span.get(span, []), _slice_versions(received, *span))
+            self._database.execute("INSERT INTO spans VALUES (?, ?, ?)", [*span, json.dumps(versions)])
+            if held_spans:
+                yield _create_span_event("undo", *span)
+            yield _create_tentative_event(versions, *span) if earlier_by_span else event
+
+    def close(self) -> None:
+        self._database.close()
+
+    def _is_of_earlier_connection(self, version: JsonObject) -> bool:
+        return bool(version["connection_index"] < self._connection_index and version["query_id"] == self._query_id)
+
+    def _remove_spans(self, start: int, end: int) -> list[tuple[int, int, str]]:
+        condition = "FROM spans WHERE start >= ? AND start < ?"
+        spans = self._database.execute(f"SELECT * {condition} ORDER BY start", [start, end]).fetchall()
+        self._database.execute(f"DELETE {condition}", [start, end])
+        return spans
+
+    def _split_span(self, time: int) -> None:
+        for start, end, encoded in self._database.execute(
+            "SELECT * FROM spans WHERE start = (SELECT MAX(start) FROM spans WHERE start < ?) AND end > ?", [time, time]
+        ).fetchall():
+            for span in ((start, time), (time, end)):
+                versions = _slice_versions(json.loads(encoded), *span)
+                self._database.execute("REPLACE INTO spans VALUES (?, ?, ?)", [*span, json.dumps(versions)])
+
+
+def _merge_versions(earlier: list[JsonObject], received: list[JsonObject]) -> list[JsonObject]:
+    """Two versions that name the same absent site may have different parts of its input, so both are kept."""
+    for version in received + earlier:
+        if not _list_absent_input(version):
+            return [version]
+    preferred, further = [], []
+    for old in earlier:
+        successors = [new for new in received if _list_absent_input(new) <= _list_absent_input(old)]
+        if not successors:
+            preferred.append(old)
+        elif not any(_count_rows(old) <= _count_rows(new) for new in successors):
+            further.append(old)
+    # An alert takes its row from the first version that has one.
+    return preferred + received + further
+
+
+def _list_absent_input(version: JsonObject) -> set[tuple[str | None, ...]]:
+    return {
+        (entry.get("table"), entry.get("region"), entry.get("fragment"), site)
+        for entry in version["missing"]
+        if entry["cause"] == "absent"
+        for site in (None, *entry.get("sites", []))
+    }
+
+
+def _count_rows(version: JsonObject) -> Counter[str]:
+    return Counter(map(json.dumps, version["rows"]))
+
+
+def _parse_row_time(row: JsonObject) -> int:
+    return convert_to_nanoseconds(row["time"], END)
+
+
+def _slice_versions(versions: list[JsonObject], start: int, end: int) -> list[JsonObject]:
+    return [
+        version | {"rows": [row for row in version["rows"] if start <= _parse_row_time(row) < end]}
+        for version in versions
+    ]
+
+
+def _create_span_event(event_type: str, start: int, end: int) -> JsonObject:
+    return {"type": event_type, "from": format_time(start), "to": format_time(end)}
+
+
+def _create_tentative_event(versions: list[JsonObject], start: int, end: int) -> JsonObject:
+    # A row's key is its time, its JSON and the number of equal rows before it, so that shared rows occur once.
+    keys_by_version = [
+        [
+            (_parse_row_time(json.loads(encoded)), encoded, occurrence)
+            for encoded, count in _count_rows(version).items()
+            for occurrence in range(count)
+        ]
+        for version in versions
+    ]
+    distinct_keys = dict.fromkeys(key for keys in keys_by_version for key in keys)
+    indexes = {key: index for index, key in enumerate(sorted(distinct_keys, key=lambda key: key[0]))}
+    event = _create_span_event("tentative", start, end)
+    event["rows"] = [json.loads(encoded) for _, encoded, _ in indexes]
+    event["missing"] = list({json.dumps(entry): entry for version in versions for entry in version["missing"]}.values())
+    if len(versions) > 1:
+        event["versions"] = [
+            {"row_indexes": sorted(indexes[key] for key in keys), "missing": version["missing"]}
+            for keys, version in zip(keys_by_version, versions, strict=True)
+        ]
+    return event
