@@ -6,6 +6,6 @@ The reader tester, a model, found it. At 2,000 rows/s, the stable lag of a reade
 
 **Cause.** The partial fix of N101 delivered each live row twice during a correction, so a reader below twice the input rate never caught up.
 
-**Fix.** That change is reverted. The cost is that [N101](N101-live-rows-behind-correction.md) again delays alerts by up to 16 s, not 9 s.
+**Fix.** That change was reverted. The later fix of [N101](N101-live-rows-behind-correction.md) gives live rows only the capacity that the correction does not need.
 
 **Test.** `SlowReaderCorrectionTest.readerBelowTwiceTheInputRateBecomesStableAfterAnOutage`.
