@@ -105,8 +105,13 @@ final class RecordOracle {
                         .filter(QueryVersion::isConfirmed)
                         .noneMatch(other -> other.boundary() <= time
                                 ? version.replyTime() < other.requestTime()
-                                        || (version.isConfirmed() && version.boundary() < other.boundary())
-                                : other.replyTime() < version.requestTime());
+                                        || (version.isConfirmed() && precedesStatement(version.boundary(), other))
+                                : other.replyTime() < version.requestTime() && precedesStatement(time, other));
+    }
+
+    /** A boundary can be one window ahead of its statement, and a later replacement can cancel the version before that. */
+    private static boolean precedesStatement(long time, QueryVersion version) {
+        return time < Timestamps.subtract(version.boundary(), QueryShape.WINDOW_SECONDS * Timestamps.SECOND);
     }
 
     /**
