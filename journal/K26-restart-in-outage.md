@@ -17,6 +17,8 @@ of continued input are late.
 A Kafka agent commits each clock boundary with its offset before it applies, in version 2 of the offset's metadata. The metadata keeps
 the unacknowledged ones under which a record was rejected, and the last one. A restart on any machine so rejects the same records.
 
+**Failed attempt.** A row of an unknown stream first waited for a node without a timeout, which stopped the spooling. It now waits 3 s, as in any outage.
+
 **Costs and limits.** `--max-lag` costs a synchronous commit every 200 ms, and reading waits while the group's coordinator is down. The
 metadata holds 90 boundaries; beyond that, the clock waits for acknowledgements. The first run of a token on a machine needs a node, since
 it cannot parse rows without the table's columns.

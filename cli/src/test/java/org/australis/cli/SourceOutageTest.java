@@ -157,9 +157,10 @@ class SourceOutageTest extends SingleNodeFixture {
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
         node.close();
         try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
-                CommandProcess agent = startCommand("ingest", "offline", pipe, "--follow", "--all-streams")) {
+                CommandProcess agent =
+                        startCommand("ingest", "offline", pipe, "--follow", "--all-streams", "--on-error=skip")) {
             try {
-                producer.write(StandardCharsets.UTF_8.encode(formatRows("3,1,30", "9,1,90")));
+                producer.write(StandardCharsets.UTF_8.encode(formatRows("3,1,30", "4,99,40", "9,1,90")));
                 assertThat(agent.waitForOutput("rows read 2|retrying").group()).isEqualTo("rows read 2");
             } finally {
                 restartNode();

@@ -246,7 +246,6 @@ final class IngestTarget {
 
     private @Nullable StreamDescription findStream(Object value, long readNanos, long timeoutNanos) {
         if (!streamsByValue.containsKey(value)) {
-            confirmDescription();
             refreshStreams(readNanos, timeoutNanos);
         }
         return streamsByValue.get(value);

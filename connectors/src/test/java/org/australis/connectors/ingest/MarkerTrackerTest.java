@@ -48,14 +48,22 @@ class MarkerTrackerTest {
 
     @Test
     void markersWithoutATimeAreMatchedByTheirOrderInEachConnection() throws InterruptedException {
+        assertThat(tracker.addChunk(RowChunk.EMPTY.withConnection(2, false))).isEmpty();
         assertThat(addUntimedBlock(1, 1)).isEmpty();
         assertThat(addUntimedBlock(1, 5)).isEmpty();
         assertThat(addUntimedBlock(2, 2)).hasValue(2 * Timestamps.SECOND + 1);
         assertThat(addUntimedBlock(2, 4)).hasValue(5 * Timestamps.SECOND + 1);
     }
 
+    @Test
+    void aSenderThatHasMissedABlockDoesNotPassTheOthers() throws InterruptedException {
+        assertThat(addUntimedBlock(1, 1)).isEmpty();
+        assertThat(addUntimedBlock(2, 6)).hasValue(Timestamps.SECOND + 1);
+        assertThat(addUntimedBlock(1, 5)).hasValue(6 * Timestamps.SECOND + 1);
+    }
+
     private OptionalLong addUntimedBlock(long connection, int second) throws InterruptedException {
-        assertThat(addText(connection, "ts\n" + Instant.ofEpochSecond(second))).isEmpty();
+        addText(connection, "ts\n" + Instant.ofEpochSecond(second));
         return addText(connection, "#end");
     }
 
