@@ -71,7 +71,7 @@ public final class RecordRecomputer implements LostRecordHandler {
                 });
     }
 
-    private static void putRepair(CatalogDraft draft, QueryEntry requestedVersion, Span lostSpan) {
+    static void putRepair(CatalogDraft draft, QueryEntry requestedVersion, Span lostSpan) {
         QueryEntry version = draft.getSnapshot().find(QueryEntry.KIND, requestedVersion.name());
         if (version == null || version.id() != requestedVersion.id()) {
             return;
@@ -80,6 +80,9 @@ public final class RecordRecomputer implements LostRecordHandler {
         if (span == null) {
             return;
         }
+        // A concurrent new stream can end the version, or start within the span.
+        draft.requireUnchanged(QueryEntry.KIND, version.name());
+        version.plan().scans().forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
         long id = draft.allocateQueryId();
         // The nodes of a released version's earlier stages may have been removed.
         List<QueryEntry.StageAssignment> stages = version.holdsInput(draft.getSnapshot())
