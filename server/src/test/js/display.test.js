@@ -116,6 +116,14 @@ test("rows of an hour ago are shown", async (context) => {
   await waitForCell(page, "new");
 });
 
+test("live rows do not wait for the history", async (context) => {
+  const events = [formatEvent("stable", 59, ['{"a":"first"}'])];
+  const { node, page } = await openPage(context, { events, isHistorySlow: true });
+  await waitForCell(page, "first");
+  node.responses[0].write(formatEvent("stable", 60, ['{"a":"second"}']));
+  await waitForCell(page, "second");
+});
+
 test("an error moves the cursor to its position", async (context) => {
   const { page } = await openPage(context, { sqlError: "line 2, column 6: syntax error" }, "#/sql");
   await page.getByLabel("Statements").fill("SHOW VIEWS;\nSHOW TABELS");

@@ -16,7 +16,16 @@ export function formatEvent(type, second, valueTexts, fields = {}) {
 
 /** Returns a node with the query `q`. Its fields can be changed while it runs. */
 export async function startFakeNode(context, fields) {
-  const node = { firstId: 1, events: [], isPaused: false, isReachable: true, isTrimmed: false, starts: [], ...fields };
+  const node = {
+    firstId: 1,
+    events: [],
+    isPaused: false,
+    isReachable: true,
+    isTrimmed: false,
+    starts: [],
+    responses: [],
+    ...fields,
+  };
   const server = createServer((request, response) => {
     const { pathname, searchParams } = new URL(request.url, "http://localhost");
     const fileName = pathname === "/" ? "index.html" : pathname.slice(1);
@@ -34,7 +43,14 @@ export async function startFakeNode(context, fields) {
       response.end(JSON.stringify({ first_id: node.firstId }));
     } else if (node.isTrimmed && searchParams.has("from")) {
       response.writeHead(404).end(JSON.stringify({ code: "not_found", message: "the record has expired" }));
+    } else if (searchParams.has("until")) {
+      const isInSpan = ({ from }) => from >= searchParams.get("from") && from < searchParams.get("until");
+      // A reader that waits for the whole history stays behind.
+      if (!node.isHistorySlow) {
+        response.end(node.events.filter((event) => isInSpan(JSON.parse(event))).join(""));
+      }
     } else {
+      node.responses.push(response);
       node.starts.push(searchParams.get("from"));
       const from = searchParams.get("from") ?? "";
       response.write(node.events.filter((event) => (JSON.parse(event).to ?? "9999") > from).join(""));

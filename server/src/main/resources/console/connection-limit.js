@@ -1,6 +1,6 @@
-// A browser opens six connections to one host, so the tabs of a node take turns at three event streams.
+// A browser opens six connections to one host, so the tabs of a node take turns at two subscriptions, each with its history.
 
-const STREAM_COUNT = 3;
+const STREAM_COUNT = 2;
 const TURN_MILLIS = 2000;
 
 /**

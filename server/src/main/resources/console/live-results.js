@@ -4,11 +4,10 @@ import { parseKeepingDigits, readEvents, repeatTask, sendRequest } from "./api.j
 import { runWithStreamLock } from "./connection-limit.js";
 import { createBadge, createElement, createError, createTable } from "./elements.js";
 import { applyEvent, MAX_ROW_COUNT } from "./recent-rows.js";
+import { createHistoryCursor, readHistory } from "./record-history.js";
 import { createSkyPlot } from "./sky-plot.js";
 
-const MIN_HISTORY_MILLIS = 30_000;
-const HISTORY_GROWTH_FACTOR = 16;
-const MAX_HISTORY_MILLIS = 400 * 86_400_000;
+const RECENT_MILLIS = 30_000;
 const TABLE_ROW_COUNT = 12;
 
 /**
@@ -25,47 +24,62 @@ export function followResults(getQuery, setState, table, plot, signal) {
   let shownRows;
   let firstId = "";
   let hasEnded = false;
-  let historyMillis = MIN_HISTORY_MILLIS;
+  let isStartExpired = false;
+  let stableEndMillis = -Infinity;
+  let history = createHistoryCursor(-Infinity);
 
   /**
-   * Reads events until the response ends. Returns true instead, once it knows that the history has too few rows.
+   * Follows the recent and live events, and meanwhile adds earlier rows.
    * @param {string} path
    * @param {AbortSignal} streamSignal
    */
   async function readRows(path, streamSignal) {
-    const { stable_frontier: stableFrontier, live_frontier: liveFrontier } = getQuery();
-    const stableRows = rows.filter((row) => row.state === "stable");
-    const oldestNeededMillis = stableRows.length < MAX_ROW_COUNT ? -Infinity : Date.parse(stableRows[0].time);
-    const fromMillis = Math.max(parseFrontier(liveFrontier) - historyMillis, oldestNeededMillis);
-    const from = Number.isFinite(fromMillis) ? `?from=${new Date(fromMillis).toISOString()}` : "";
-    /** @type {ResultRow[]} */
-    let connectionRows = [];
-    let [stableMillis, liveMillis] = [fromMillis, fromMillis];
-    let isShown = false;
-    for await (const event of readEvents(`${path}/events${from}`, streamSignal)) {
-      if (event.type === "error") {
-        throw new Error(event.message, { cause: event.code });
-      }
-      if (event.type === "status") {
-        setState(event.state);
-        continue;
-      }
-      connectionRows = applyEvent(connectionRows, event);
-      const endMillis = event.to === null ? Infinity : Date.parse(event.to);
-      stableMillis = event.type === "stable" ? endMillis : stableMillis;
-      liveMillis = event.type === "undo" ? liveMillis : Math.max(liveMillis, endMillis);
-      const hasHistory = stableMillis >= parseFrontier(stableFrontier) && liveMillis >= parseFrontier(liveFrontier);
-      const needsHistory = hasHistory && fromMillis > oldestNeededMillis && connectionRows.length < MAX_ROW_COUNT;
-      // The rows of the previous connection stay until this one can replace them.
-      const hasNewestRow = rows.length === 0 || liveMillis >= Date.parse(rows[rows.length - 1].time);
-      isShown ||= (hasNewestRow && connectionRows.length >= rows.length) || (hasHistory && !needsHistory);
-      rows = isShown ? connectionRows : rows;
-      if (needsHistory) {
-        return true;
-      }
-      hasEnded = stableMillis === Infinity;
+    const fromMillis = isStartExpired ? -Infinity : parseFrontier(getQuery().live_frontier) - RECENT_MILLIS;
+    if (fromMillis > stableEndMillis || fromMillis === -Infinity) {
+      history = createHistoryCursor(fromMillis);
     }
-    return false;
+    const connection = new AbortController();
+    const connectionSignal = AbortSignal.any([streamSignal, connection.signal]);
+    // The live stream reports a failure of the node.
+    repeatTask(connectionSignal, 2000, () => readEarlierRows(path, connectionSignal).catch(() => {}));
+    const from = Number.isFinite(fromMillis) ? `?from=${new Date(fromMillis).toISOString()}` : "";
+    let isFirstSpan = true;
+    try {
+      for await (const event of readEvents(`${path}/events${from}`, connectionSignal)) {
+        if (event.type === "error") {
+          throw new Error(event.message, { cause: event.code });
+        }
+        if (event.type === "status") {
+          setState(event.state);
+          continue;
+        }
+        rows = applyEvent(isFirstSpan ? rows.filter((row) => row.state === "stable") : rows, event);
+        isFirstSpan = false;
+        if (event.type === "stable") {
+          hasEnded = event.to === null;
+          stableEndMillis = parseFrontier(event.to);
+        }
+      }
+    } finally {
+      connection.abort();
+    }
+  }
+
+  /**
+   * @param {string} path
+   * @param {AbortSignal} connectionSignal
+   */
+  async function readEarlierRows(path, connectionSignal) {
+    const needsRows = () =>
+      rows.filter((row) => row.state === "stable" && Date.parse(row.time) >= history.endMillis).length < MAX_ROW_COUNT;
+    if (stableEndMillis > history.endMillis && needsRows()) {
+      for await (const events of readHistory(path, history, connectionSignal)) {
+        rows = events.reduce(applyEvent, rows);
+        if (!needsRows()) {
+          return;
+        }
+      }
+    }
   }
 
   repeatTask(signal, 2000, async () => {
@@ -75,7 +89,13 @@ export function followResults(getQuery, setState, table, plot, signal) {
       const description = parseKeepingDigits(await (await sendRequest(path, { signal })).text());
       if (description.first_id !== firstId) {
         const isSuccessor = firstId !== "";
-        [firstId, rows, hasEnded, historyMillis] = [description.first_id, [], false, MIN_HISTORY_MILLIS];
+        [firstId, rows, hasEnded, isStartExpired, stableEndMillis] = [
+          description.first_id,
+          [],
+          false,
+          false,
+          -Infinity,
+        ];
         if (isSuccessor) {
           // The status may still be that of the purged query.
           return;
@@ -85,20 +105,9 @@ export function followResults(getQuery, setState, table, plot, signal) {
       if (hasEnded || !query.fragments.some((fragment) => fragment.stage === query.stages.length - 1)) {
         return;
       }
-      await runWithStreamLock(signal, async (streamSignal) => {
-        while (await readRows(path, streamSignal)) {
-          historyMillis =
-            historyMillis * HISTORY_GROWTH_FACTOR > MAX_HISTORY_MILLIS
-              ? Infinity
-              : historyMillis * HISTORY_GROWTH_FACTOR;
-        }
-      });
+      await runWithStreamLock(signal, (streamSignal) => readRows(path, streamSignal));
     } catch (error) {
-      // The start of the history has expired.
-      if (error instanceof Error && error.cause === "not_found") {
-        historyMillis = Infinity;
-        rows = [];
-      }
+      isStartExpired ||= error instanceof Error && error.cause === "not_found";
       shownRows = rows;
       table.replaceChildren(createError(error));
     } finally {

@@ -5,17 +5,20 @@ export const MAX_ROW_COUNT = 1000;
 
 /**
  * Returns the rows after `event`, oldest first. Each state has its own limit, since an undo uncovers the stable rows.
- * @param {ResultRow[]} rows
+ * @param {ResultRow[]} previousRows
  * @param {SpanEvent} event
  * @returns {ResultRow[]}
  */
-export function applyEvent(rows, event) {
+export function applyEvent(previousRows, event) {
+  const from = event.from && createSortKey(event.from);
+  const to = event.to && createSortKey(event.to);
+  // After a reconnection, a stable span can arrive again.
+  const replacedState = { undo: "tentative", stable: "stable", tentative: "" }[event.type];
+  const rows = previousRows.filter(
+    (row) => row.state !== replacedState || (from !== null && row.sortKey < from) || (to !== null && row.sortKey >= to),
+  );
   if (event.type === "undo") {
-    const from = event.from && createSortKey(event.from);
-    const to = event.to && createSortKey(event.to);
-    return rows.filter(
-      (row) => row.state === "stable" || (from !== null && row.sortKey < from) || (to !== null && row.sortKey >= to),
-    );
+    return rows;
   }
   const skippedCount = Math.max(0, (event.rows ?? []).length - MAX_ROW_COUNT);
   const versions = (event.versions ?? []).map((version) => new Set(version.row_indexes.map(Number)));
