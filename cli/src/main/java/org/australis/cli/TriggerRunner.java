@@ -47,8 +47,11 @@ final class TriggerRunner {
                 IFS= read -r line <"$path"
                 set -f
                 set -- ${line#??}
-                case $1 in /*) check_program "$1" ;; esac
-                case $#:$1:$2 in *:-* | *=*) ;; 2:*/env:*) check_program "$2" ;; esac
+                check_program "$1"
+                case $1 in */env) shift ;; *) return ;; esac
+                [ "$1" = -S ] && set -- "$2"
+                case $* in -* | *[=\\"\\'\\$]*) return ;; esac
+                if [ "$(uname)" = Linux ]; then check_program "$*"; else check_program "$1"; fi
             }
             eval "check_command $3"
             exec 3<"$1"

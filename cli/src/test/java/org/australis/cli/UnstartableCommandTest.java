@@ -27,6 +27,10 @@ class UnstartableCommandTest extends SingleNodeFixture {
 
     @Test
     void missingInterpreterConsumesNoAlert() throws IOException {
+        assertThat(countConsumedAlerts("split", "/usr/bin/env -S absent-interpreter -u", "rwx------"))
+                .isZero();
+        assertThat(countConsumedAlerts("relative_path", "absent/bin/python", "rwx------"))
+                .isZero();
         assertThat(countConsumedAlerts("absent", "/absent/sh", "rwx------")).isZero();
         assertThat(countConsumedAlerts("searched", " /usr/bin/env absent-interpreter", "rwx------"))
                 .isZero();
