@@ -15,7 +15,7 @@ Status: open
 - **Open part.** In these cases a replacement without an operator would do more harm than the stored plan:
   - N54 makes result times earlier. The old version would end before it emits rows that the new one places before its own start.
   - N53 widens column types, and connected subscribers have the first version's schema.
-  - An unbounded lookback is recomputed from the query's start, during which no alert arrives. Passing the checkpoint to the new plan would
+  - A long lookback is read again, an unbounded one from the query's start, and no alert arrives meanwhile ([N221](N221-upgrade-reads-long-lookback.md)). Passing the checkpoint to the new plan would
     avoid that, but the state holds values of the wrong functions, and no replay could reproduce it.
   - A query stores the text of its `SELECT`, not that of its views, and a view can be created again with other SQL. So it is replaced only
     if the plans differ in nothing but the versions of functions.

@@ -95,7 +95,7 @@ class UpgradedMembershipTest {
                     name + "_pairs",
                     "regions = 'r1,r2'",
                     "SELECT HEALPIX(8, a.amount, b.amount) AS cell FROM readings a JOIN readings b"
-                            + " ON a.amount = -b.amount AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '1' HOUR");
+                            + " ON a.amount = -b.amount AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '1' MINUTE");
             QueryEntry query = script.cluster.getCatalog().get(QueryEntry.KIND, name + "_pairs");
             String json = new String(Json.encode(query), StandardCharsets.UTF_8).replace("HEALPIX_V2", "HEALPIX");
             transaction.put(
@@ -116,7 +116,9 @@ class UpgradedMembershipTest {
 
         commitTransaction(transaction);
         script.world.runFor(20 * SECOND);
-        assertThat(script.showQueries()).map(row -> row.get(1)).contains("finishing", "outdated");
+        assertThat(script.showQueries())
+                .map(row -> row.get(1))
+                .containsExactlyInAnyOrder("finishing", "outdated", "outdated", "outdated");
 
         script.commitSegment(2, 10, 20);
         script.world.runFor(60 * SECOND);

@@ -23,9 +23,20 @@ public record PlanCheckEntry(int plannerVersion, String problem, boolean isRepla
         return snapshot.find(KIND, formatName(version));
     }
 
-    /** Returns why {@code version} is outdated, or empty. */
-    public static String findProblem(CatalogSnapshot snapshot, QueryEntry version) {
-        PlanCheckEntry check = find(snapshot, version);
-        return check == null || version.dropped() || version.span().to() != Timestamps.END ? "" : check.problem();
+    /** Returns why {@code query}, or an earlier version of it that still produces output, is outdated. Otherwise returns empty. */
+    public static String findProblem(CatalogSnapshot snapshot, QueryEntry query) {
+        if (query.span().to() != Timestamps.END) {
+            return "";
+        }
+        for (QueryEntry version : query.listVersions(snapshot)) {
+            PlanCheckEntry check = find(snapshot, version);
+            if (check != null && !check.problem().isEmpty() && !version.dropped()) {
+                return version.id() == query.id()
+                        ? check.problem()
+                        : "its rows before " + Timestamps.format(version.span().to())
+                                + " come from the plan of an earlier release";
+            }
+        }
+        return "";
     }
 }

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.australis.core.wire.Json;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 record PlanComparison(String problem, @Nullable QueryPlan replacement) {
     private static final String OUTDATED = "its plan is from an earlier release, and can give wrong results; ";
+
+    /** A new version has no output until it has read its lookback, so an operator chooses the moment for a longer one. */
+    private static final long MAX_LOOKBACK_NANOS = 300 * Timestamps.SECOND;
 
     static PlanComparison comparePlans(QueryEntry query, boolean hasEndedStage, SqlCatalog catalog) {
         SqlText select = SqlText.of(query.sql());
@@ -49,9 +54,8 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
             return requireStatement("its SQL is now refused (" + refusal + ")");
         }
         JsonNode storedTree = Json.MAPPER.valueToTree(query.plan());
-        if (!hasEndedStage
-                && !hasEndedScan(query)
-                && plans.stream().anyMatch(plan -> storedTree.equals(Json.MAPPER.valueToTree(plan)))) {
+        boolean ignoresStreams = hasEndedStage || hasEndedScan(query);
+        if (!ignoresStreams && plans.stream().anyMatch(plan -> storedTree.equals(Json.MAPPER.valueToTree(plan)))) {
             return new PlanComparison("", null);
         }
         boolean readsView = QueryPlanner.validateView(select, catalog).dependencies().stream()
@@ -59,7 +63,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
         return plans.stream()
                 .filter(plan -> listTopology(plan).equals(listTopology(query.plan())))
                 .findFirst()
-                .map(plan -> checkReplacement(query.plan(), plan, readsView))
+                .map(plan -> checkReplacement(query.plan(), plan, readsView, ignoresStreams))
                 .orElseGet(() -> requireStatement("its stages have changed"));
     }
 
@@ -81,7 +85,8 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
                         .anyMatch(isEnded.negate());
     }
 
-    private static PlanComparison checkReplacement(QueryPlan stored, QueryPlan plan, boolean readsView) {
+    private static PlanComparison checkReplacement(
+            QueryPlan stored, QueryPlan plan, boolean readsView, boolean ignoresStreams) {
         if (!VersionPlanner.acceptsRowsOf(stored.schema(), plan.schema())) {
             return requireStatement("the type of a column has changed");
         }
@@ -91,10 +96,13 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
         if (VersionPlanner.hasUnboundedLookback(plan)) {
             return requireStatement("its lookback is unbounded");
         }
+        if (!ignoresStreams && VersionPlanner.computeLookback(plan) > MAX_LOOKBACK_NANOS) {
+            return requireStatement("its lookback exceeds " + Durations.formatDuration(MAX_LOOKBACK_NANOS));
+        }
         if (readsView && !removeFunctionVersions(stored).equals(removeFunctionVersions(plan))) {
             return requireStatement("a view that it reads may have been created again with other SQL");
         }
-        return new PlanComparison(OUTDATED + "it is replaced once its replicas and ingest sets are healthy", plan);
+        return new PlanComparison(OUTDATED + "it is being replaced", plan);
     }
 
     private static List<?> listTopology(QueryPlan plan) {

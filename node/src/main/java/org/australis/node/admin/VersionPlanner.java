@@ -133,7 +133,7 @@ final class VersionPlanner {
         return computeLookback(plan) == Timestamps.END;
     }
 
-    private static long computeLookback(QueryPlan plan) {
+    static long computeLookback(QueryPlan plan) {
         return computeLookback(
                 plan, new QueryPlan.StageInput(false, plan.stages().size() - 1));
     }

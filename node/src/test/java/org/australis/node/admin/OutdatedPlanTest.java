@@ -86,8 +86,21 @@ class OutdatedPlanTest {
                 .contains("outdated", getPlanProblem());
         assertThat(getPlanProblem()).contains("result times");
         cluster.executeSql("CREATE OR REPLACE QUERY q " + definition);
-        cluster.world.runFor(SECOND);
+        cluster.world.runFor(30 * SECOND);
         assertThat(getPlanProblem()).isEmpty();
+    }
+
+    @Test
+    void longLookbackIsLeftToAStatement() {
+        QueryEntry expected = createFormerQuery(
+                "AS SELECT MAX(HEALPIX(8, snr, snr)) OVER (ORDER BY ts RANGE INTERVAL '1' HOUR PRECEDING) AS cell FROM events",
+                "HEALPIX_V2",
+                "HEALPIX");
+
+        restartNodes();
+
+        assertThat(getQuery().id()).isEqualTo(expected.id());
+        assertThat(getPlanProblem()).contains("lookback");
     }
 
     @Test
