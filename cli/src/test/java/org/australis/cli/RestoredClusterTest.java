@@ -241,6 +241,19 @@ class RestoredClusterTest extends SingleNodeFixture {
     }
 
     @Test
+    void aStreamThatIsCreatedAgainWithAnEarlierStartHasNoHole() throws Exception {
+        String statement = "CREATE STREAM '2' INTO extended WITH (site = '12', start = '%s')";
+        createTable("extended", 1);
+        restartNode(this::saveCopy);
+        runCommand("sql", "-e", statement.formatted(formatTime(3))).assertSuccess();
+        ingestRow("extended", "4,2,40", 5);
+        restartNode(this::restoreCopy);
+        runCommand("sql", "-e", statement.formatted(formatTime(1))).assertSuccess();
+
+        assertThat(ingestRow("extended", "4,2,40", 5)).doesNotContain("lacks");
+    }
+
+    @Test
     void aNewTableWithTheSameNamesHasNoHole() throws Exception {
         restartNode(this::saveCopy);
         createTable("recreated", 1);

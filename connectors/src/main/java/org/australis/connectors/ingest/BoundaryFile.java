@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,15 @@ final class BoundaryFile {
     /** Returns the history that a stream had at the last {@link #loadHistories}. */
     StreamHistory getHistory(String stream) {
         return loadedHistories.getOrDefault(stream, StreamHistory.EMPTY);
+    }
+
+    /** Records that a stream without a history has no rows before {@code start}. After a restore it may get an earlier start. */
+    void recordStart(String stream, long start) {
+        if (start != Timestamps.BEGINNING && getHistory(stream).equals(StreamHistory.EMPTY)) {
+            addUpdate(
+                    List.of(stream),
+                    new StreamHistory(Timestamps.BEGINNING, List.of(new Span(Timestamps.BEGINNING, start))));
+        }
     }
 
     /** The update is durable after the next {@link #syncUpdates}. */

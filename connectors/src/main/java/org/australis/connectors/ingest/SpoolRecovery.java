@@ -146,6 +146,7 @@ final class SpoolRecovery implements AutoCloseable {
     ResumePoint resumeStream(StreamDescription description) throws InterruptedException {
         StreamStatus status = target.fetchInitialStatus(description);
         String stream = description.name();
+        boundaryFile.recordStart(stream, description.start());
         StreamHistory history = boundaryFile.getHistory(stream);
         long acknowledgedBoundary = Math.max(history.boundary(), findAcknowledgedBoundary(stream));
         // A member that has just restarted knows its log, but not yet how much of it is committed.
