@@ -14,10 +14,13 @@ to 3.6 s in three runs, and 3.2 to 3.5 s in three later runs of the previous rel
 
 **A machine without these files.** The cluster now [detects a restore](N138-restored-pause.md) and gives each stream a `restore_time`. If `ingest` finds no boundary
 of its own, or one before the committed rows, it declares nothing empty before that time, also in later runs. Real gaps there need `PAUSE` and `RESUME`.
+The storage tester, a model, found two gaps in this fix: a restored member gave a status before it had a restore time, and a stream that was created again had none.
 
 **Open, and no fix is possible.**
 
 - A restore that leaves no evidence, as in N138. A source without files then sees the same cluster whether the span was lost or had no input.
+- A stream that another machine continued after this one's stored boundary. The cluster and this machine's files are then the same as if none had. Distrusting every
+  stored boundary would turn each real gap into a hole, also when all lost files are sent again.
 - Lost rows that were dated after the time of the restore. Nothing bounds their span, so every later gap would have to stay open for good.
 - A program that sends a segment from `committed_frontier` without the lost rows. Its request has the same bytes as that of a program whose input has no rows there,
   which must be accepted.

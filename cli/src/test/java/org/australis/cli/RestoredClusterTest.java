@@ -254,6 +254,17 @@ class RestoredClusterTest extends SingleNodeFixture {
     }
 
     @Test
+    void aStreamThatIsCreatedAgainKeepsItsLostSpanOpenWithoutStoredBoundaries() throws Exception {
+        createTable("inherited", 1);
+        restartNode(this::saveCopy);
+        restartNode(this::restoreCopy);
+        runCommand("sql", "-e", "CREATE STREAM '2' INTO inherited WITH (site = '12')")
+                .assertSuccess();
+
+        assertThat(ingestRow("inherited", "4,2,40", 5)).contains("lacks");
+    }
+
+    @Test
     void aNewTableWithTheSameNamesHasNoHole() throws Exception {
         restartNode(this::saveCopy);
         createTable("recreated", 1);

@@ -142,14 +142,28 @@ public final class PartitionState {
                             .toList();
                 }
             }
-            case LogEntry.StreamCreation creation ->
-                creation.streams().forEach(definition -> addStream(new StreamProgress(definition)));
+            case LogEntry.StreamCreation creation -> applyCreation(creation);
             case LogEntry.PauseChange change ->
                 change.streams().stream().forEach(index -> streams.get(index).setPaused(change.paused()));
             case LogEntry.Restore restore -> streams.forEach(stream -> stream.setRestoreTime(restore.time()));
             case LogEntry.Fence fence ->
                 fences.add(new Fence(fence.membershipVersion(), computeFenceTime(), findStreams(StreamState.CLOSED)));
         }
+    }
+
+    /** A new stream inherits the restore time, since it may be one that the restore has lost. */
+    private void applyCreation(LogEntry.StreamCreation creation) {
+        long restoreTime = streams.stream()
+                .filter(stream -> stream.getState() != StreamState.CLOSED)
+                .mapToLong(StreamProgress::getRestoreTime)
+                .reduce(Timestamps.BEGINNING, Math::max);
+        creation.streams().forEach(definition -> {
+            StreamProgress stream = new StreamProgress(definition);
+            if (definition.start() < restoreTime) {
+                stream.setRestoreTime(restoreTime);
+            }
+            addStream(stream);
+        });
     }
 
     private void applySegment(LogEntry.Segment segment) {
