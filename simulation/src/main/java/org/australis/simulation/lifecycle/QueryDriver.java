@@ -66,7 +66,7 @@ final class QueryDriver {
 
     void createQuery(QueryShape shape, String startOption) {
         QueryVersion version = new QueryVersion(0, shape, context.world().getTime());
-        String sql = "CREATE QUERY " + name + " WITH (start = '" + startOption + "', " + drawOptions(shape) + ") AS "
+        String sql = "CREATE QUERY " + name + " WITH (start = '" + startOption + "', " + drawOptions(version) + ") AS "
                 + version.formatSelect();
         context.statements().runStatement(() -> sql, message -> {
             versionsByNumber.put(0, version.withReply(context.world().getTime(), Timestamps.BEGINNING));
@@ -95,7 +95,7 @@ final class QueryDriver {
         versionsByNumber.put(number, version);
         context.statements()
                 .sendStatement(
-                        "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version.shape())
+                        "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version)
                                 + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
                                 + ") AS " + version.formatSelect(),
                         message -> versionsByNumber.put(
@@ -178,8 +178,8 @@ final class QueryDriver {
         new RecordOracle(List.copyOf(versionsByNumber.values()), streams, start, dropRequestTime).checkRecord(record);
     }
 
-    private String drawOptions(QueryShape shape) {
-        mayFail |= shape.kind() == QueryShape.Kind.DISTINCT_PAIRS;
+    private String drawOptions(QueryVersion version) {
+        mayFail |= version.canFail();
         return "placement = '" + context.drawElement(List.of("fused", "staged", "scattered")) + "', parallelism = "
                 + context.random().nextInt(1, 3) + ", replicas = " + context.drawElement(List.of(2, 2, 3));
     }

@@ -19,6 +19,11 @@ record QueryVersion(int number, QueryShape shape, long requestTime, long replyTi
         return replyTime != Timestamps.END;
     }
 
+    /** Returns whether it can exceed the memory quota of a small heap. */
+    boolean canFail() {
+        return shape.kind() == QueryShape.Kind.DISTINCT_PAIRS;
+    }
+
     QueryVersion withReply(long time, long replyBoundary) {
         return new QueryVersion(number, shape, requestTime, time, replyBoundary);
     }

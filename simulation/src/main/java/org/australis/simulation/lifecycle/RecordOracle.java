@@ -21,10 +21,18 @@ final class RecordOracle {
     /**
      * The result of a version over one set of streams.
      *
-     * @param requiresStop whether it omits streams that only a replaced or dropped version may ignore
+     * @param sqlNumber that of the version, or of a later one whose SQL fills the rest of its span after a failure
+     * @param requiresStop whether only a replaced or dropped version can have it
      */
     private record Result(
-            QueryVersion version, Map<Long, List<DeliveredRecord.Values>> rowsByTime, boolean requiresStop) {}
+            QueryVersion version,
+            int sqlNumber,
+            Map<Long, List<DeliveredRecord.Values>> rowsByTime,
+            boolean requiresStop) {
+        boolean continuesResult(Result failed) {
+            return version.equals(failed.version) && sqlNumber > failed.sqlNumber;
+        }
+    }
 
     /** An explanation of the record so far: the index of its current result, and the numbers of all versions that it has used. */
     private record State(int resultIndex, Set<Integer> usedNumbers) {}
@@ -42,8 +50,16 @@ final class RecordOracle {
                     .filter(other -> !other.equals(version) && other.replyTime() > version.requestTime())
                     .mapToLong(QueryVersion::requestTime)
                     .reduce(dropRequestTime, Math::min);
-            addResults(
-                    version, streams.stream().filter(version.shape()::matches).toList(), start, stopRequestTime);
+            for (QueryVersion source : versions) {
+                if (source.equals(version) || (version.canFail() && source.number() > version.number())) {
+                    addResults(
+                            version,
+                            source,
+                            streams.stream().filter(source.shape()::matches).toList(),
+                            start,
+                            stopRequestTime);
+                }
+            }
         }
         isDropped = dropRequestTime != Timestamps.END;
     }
@@ -90,7 +106,9 @@ final class RecordOracle {
             }
             for (State state : states) {
                 Set<Integer> usedNumbers = new HashSet<>(state.usedNumbers());
-                if (state.resultIndex() == index || usedNumbers.add(version.number())) {
+                if (state.resultIndex() == index
+                        || usedNumbers.add(version.number())
+                        || results.get(index).continuesResult(results.get(state.resultIndex()))) {
                     successors.add(new State(index, usedNumbers));
                 }
             }
@@ -119,7 +137,11 @@ final class RecordOracle {
      * {@code stopRequestTime}.
      */
     private void addResults(
-            QueryVersion version, List<? extends StreamHistory> streams, long start, long stopRequestTime) {
+            QueryVersion version,
+            QueryVersion source,
+            List<? extends StreamHistory> streams,
+            long start,
+            long stopRequestTime) {
         streams.stream()
                 .flatMap(stream -> stream.getUncertainSeconds().stream())
                 .forEach(second -> uncertainTimes.add(
@@ -142,7 +164,11 @@ final class RecordOracle {
                     .max()
                     .orElse(Timestamps.END);
             if (Math.max(creationTime, Math.min(closeTime, stopRequestTime)) <= latestEnd) {
-                distinctResults.add(new Result(version, computeRows(version, read, start), closeTime > latestEnd));
+                distinctResults.add(new Result(
+                        version,
+                        source.number(),
+                        computeRows(source, read, start),
+                        closeTime > latestEnd || !source.equals(version)));
             }
         }
         results.addAll(distinctResults);

@@ -62,6 +62,22 @@ class RecordOracleTest {
     }
 
     @Test
+    void laterSqlFillsOnlyTheSpanOfAVersionThatCanFail() {
+        QueryShape pairs = new QueryShape(QueryShape.Kind.DISTINCT_PAIRS, SELECTION, SELECTION);
+        QueryVersion second = TIMED_OUT.withReply(3, SECOND);
+        QueryVersion third = new QueryVersion(2, FILTER, 4).withReply(5, 2 * SECOND);
+
+        new RecordOracle(
+                        List.of(new QueryVersion(0, pairs, 0).withReply(1, BEGINNING), second, third),
+                        STREAMS,
+                        BEGINNING,
+                        END)
+                .checkRecord(createRecord(2, 1, 2));
+        assertRejection(
+                new RecordOracle(List.of(FIRST, second, third), STREAMS, BEGINNING, END), createRecord(2, 1, 2));
+    }
+
+    @Test
     void subscribersMustAgree() {
         DeliveredRecord record = createRecord(0, 0);
 
