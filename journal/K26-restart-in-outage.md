@@ -18,6 +18,7 @@ A Kafka agent commits each clock boundary with its offset before it applies, in 
 the unacknowledged ones under which a record was rejected, and the last one. A restart on any machine so rejects the same records.
 
 **Failed attempt.** A row of an unknown stream first waited for a node without a timeout, which stopped the spooling. It now waits 3 s, as in any outage.
+A changed `max_clock_skew` first ended the run; it now applies from the confirmation on. The storage tester, a model, found both.
 
 **Costs and limits.** `--max-lag` costs a synchronous commit every 200 ms, and reading waits while the group's coordinator is down. The
 metadata holds 90 boundaries; beyond that, the clock waits for acknowledgements. The first run of a token on a machine needs a node, since

@@ -153,6 +153,8 @@ class SourceOutageTest extends SingleNodeFixture {
         runWithInput(formatRows("1,1,10"), "ingest", "offline").assertSuccess();
         runCommand("sql", "-e", "CREATE STREAM '2' INTO offline WITH (site = '12', start = 'earliest')")
                 .assertSuccess();
+        runCommand("sql", "-e", "ALTER TABLE offline SET (max_clock_skew = '7m')")
+                .assertSuccess();
         Path pipe = directory.resolve("offline.pipe");
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
         node.close();

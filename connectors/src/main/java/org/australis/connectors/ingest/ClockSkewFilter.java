@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.schema.ClockSkew;
@@ -33,7 +34,8 @@ final class ClockSkewFilter {
     private static final String ADMITTED_PREFIX = "admitted ";
 
     private final UnknownStreamRows unknownStreamRows = new UnknownStreamRows();
-    private final ClockSkew skew;
+    private final Supplier<TableDefinition> definition;
+    private ClockSkew skew;
     private final String timeColumn;
     /** The node's wall clock minus the local monotonic clock. */
     private final LongSupplier nodeClockOffset;
@@ -43,7 +45,10 @@ final class ClockSkewFilter {
     private @Nullable ReadPosition position;
 
     /** With null {@code stateFiles}, rejections are neither stored nor repeated. */
-    ClockSkewFilter(TableDefinition table, LongSupplier nodeClockOffset, @Nullable StateFiles stateFiles) {
+    ClockSkewFilter(
+            Supplier<TableDefinition> definition, LongSupplier nodeClockOffset, @Nullable StateFiles stateFiles) {
+        this.definition = definition;
+        TableDefinition table = definition.get();
         skew = ClockSkew.fromTable(table);
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.nodeClockOffset = nodeClockOffset;
@@ -68,6 +73,7 @@ final class ClockSkewFilter {
     RowChunk filterChunk(RowChunk chunk, IntPredicate isSpanSent) {
         long clockTime =
                 Math.max(Timestamps.fromInstant(Instant.now()), nodeClockOffset.getAsLong() + System.nanoTime());
+        skew = ClockSkew.fromTable(definition.get());
         long limit = skew.computeLimit(clockTime);
         OptionalLong marker = chunk.getMarker();
         List<String> newLines = new ArrayList<>();

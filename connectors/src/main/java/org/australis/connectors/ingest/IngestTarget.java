@@ -24,6 +24,7 @@ import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
+import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
@@ -105,7 +106,10 @@ final class IngestTarget {
     }
 
     ClockSkewFilter createSkewFilter(@Nullable StateFiles stateFiles) {
-        return new ClockSkewFilter(getTable(), () -> nodeClockOffset, stateFiles);
+        return new ClockSkewFilter(
+                () -> isConfirmed() ? firstRequest.resultNow().definition() : getTable(),
+                () -> nodeClockOffset,
+                stateFiles);
     }
 
     int getStreamCount() {
@@ -286,8 +290,11 @@ final class IngestTarget {
     private TableDescription confirmDescription() {
         TableDescription current = waitForFirstDescription();
         if (hasStartedOffline) {
+            Map<String, String> ignoredOptions = Map.of(ClockSkew.OPTION, "");
             if (current.creationTime() != getCreationTime()
-                    || !current.definition().equals(getTable())) {
+                    || !current.definition()
+                            .withOptions(ignoredOptions)
+                            .equals(getTable().withOptions(ignoredOptions))) {
                 throw new AustralisException(
                         AustralisException.Code.NOT_FOUND,
                         "table '" + getTable().name() + "' no longer has the stored definition with which this run has"

@@ -15,12 +15,13 @@ final class UntimedMarkers {
     /** Bounds the memory while a sender is down. */
     private static final int MAX_BLOCK_COUNT = 100_000;
 
-    /** {@code markerIndex} is the position of its marker among those of all connections. */
-    private record Block(long rowsEnd, long markerIndex) {}
+    /** {@code markerIndex} is the position of its marker among those of all connections. {@code rowsStart} is END without rows. */
+    private record Block(long rowsStart, long rowsEnd, long markerIndex) {}
 
     private static final class Connection {
         final Deque<Block> blocks = new ArrayDeque<>();
         long rowsEnd = Timestamps.BEGINNING;
+        long blockStart = Timestamps.END;
         boolean hasEnded;
     }
 
@@ -46,9 +47,13 @@ final class UntimedMarkers {
                         chunk.getRows().times(), 0, chunk.getRows().rowCount())
                 .map(time -> time + 1)
                 .reduce(connection.rowsEnd, Math::max);
+        connection.blockStart = Arrays.stream(
+                        chunk.getRows().times(), 0, chunk.getRows().rowCount())
+                .reduce(connection.blockStart, Math::min);
         connection.hasEnded = chunk.endsConnection();
         if (chunk.isUntimedMarker() && connection.blocks.size() < MAX_BLOCK_COUNT) {
-            connection.blocks.add(new Block(connection.rowsEnd, markerCount++));
+            connection.blocks.add(new Block(connection.blockStart, connection.rowsEnd, markerCount++));
+            connection.blockStart = Timestamps.END;
         }
         long boundary = Timestamps.BEGINNING;
         while (true) {
@@ -74,7 +79,7 @@ final class UntimedMarkers {
         return boundary == Timestamps.BEGINNING ? OptionalLong.empty() : OptionalLong.of(boundary);
     }
 
-    /** Unless the senders are in step, their first blocks may be of different times. Each must then have ended a block since the last of these. */
+    /** Unless the senders are in step, their first blocks may be of different times. Each must then have ended a block since the last of these, or one that reaches into it. */
     private boolean areFirstBlocksComplete(List<Connection> senders) {
         if (!mayBeShifted
                 && senders.stream()
@@ -84,11 +89,17 @@ final class UntimedMarkers {
                         == 1) {
             return true;
         }
+        long lastStart = senders.stream()
+                .mapToLong(sender -> sender.blocks.getFirst().rowsStart())
+                .max()
+                .orElseThrow();
         long lastIndex = senders.stream()
                 .mapToLong(sender -> sender.blocks.getFirst().markerIndex())
                 .max()
                 .orElseThrow();
         return senders.stream()
-                .allMatch(sender -> sender.hasEnded || sender.blocks.getLast().markerIndex() >= lastIndex);
+                .allMatch(sender -> sender.hasEnded
+                        || sender.blocks.getLast().markerIndex() >= lastIndex
+                        || sender.blocks.getLast().rowsEnd() > lastStart);
     }
 }
