@@ -16,7 +16,7 @@ final class ResetRequester {
     private final OriginTimeline timeline;
     private long withholdingSinceNanos = Long.MAX_VALUE;
     private @Nullable LineageReset request;
-    private long requestNanos;
+    private long retryNanos;
 
     ResetRequester(FragmentProgram program, OriginTimeline timeline) {
         this.program = program;
@@ -39,13 +39,16 @@ final class ResetRequester {
         boolean isRevisionOverdue = liveLane.lacksCurrentInput()
                 ? now - withholdingSinceNanos > timeline.getRecentNanos()
                 : Timestamps.add(liveLane.getMixedFrom(), timeline.getDeadlineNanos()) < frontier;
-        if (isRevisionOverdue && (request == null || now - requestNanos > timeline.getRecentNanos())) {
+        if (isRevisionOverdue && (request == null || now >= retryNanos)) {
+// Rows before the reset stay withheld, and revisions usually repair the newest discontinuities, so the first request precedes those.
+long time = request == null ? Math.min(liveLane.getLastDiscontinuity(), Timestamps.subtract(frontier, timeline.getDeadlineNanos())) : liveLane.getLastDiscontinuity();
+retryNanos = now + (request == null ? timeline.getDeadlineNanos() : timeline.getRecentNanos());
             request = new LineageReset(
-                    Math.max(liveLane.getLastDiscontinuity(), timeline.getLiveFrom()),
+                    Math.max(time, timeline.getLiveFrom()),
                     List.of(program.identity()
                             .withCause(MissingInput.Cause.ABSENT)
                             .withSince(liveLane.getMixedFrom())));
-            requestNanos = now;
+            
         }
         return request;
     }
