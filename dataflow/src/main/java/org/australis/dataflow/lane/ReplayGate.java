@@ -13,6 +13,9 @@ public final class ReplayGate {
     /** One expensive query does not close the gate, unless the node runs little else. */
     private static final int LATE_FRACTION_DIVISOR = 4;
 
+    /** A late peer makes only some of this node's replicas busy, and its many scans must not hide those. */
+    private static final int MAX_BUSY_COUNT = 4;
+
     /** While the node is late, the gate is open for this many updates of each cycle, so a correction always ends. */
     private static final int OPEN_UPDATE_COUNT = 2;
 
@@ -28,7 +31,7 @@ public final class ReplayGate {
 
     /** Call it at a fixed period, with the numbers of the node's scans and replicas. */
     public void update(int busyCount, int totalCount) {
-        boolean isLate = busyCount * LATE_FRACTION_DIVISOR > totalCount;
+        boolean isLate = busyCount * LATE_FRACTION_DIVISOR > totalCount || busyCount > MAX_BUSY_COUNT;
         lateUpdateCount = isLate ? (lateUpdateCount + 1) % CYCLE_UPDATE_COUNT : 0;
         if (isOpen()) {
             waiters.forEach(scheduler::execute);

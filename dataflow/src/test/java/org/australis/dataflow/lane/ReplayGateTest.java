@@ -54,6 +54,15 @@ class ReplayGateTest {
         assertThat(completedTasks).hasSizeBetween(UPDATE_COUNT * 9 / 10, UPDATE_COUNT);
     }
 
+    @Test
+    void replicasThatWaitForOneLatePeerCloseTheGateOfANodeWithManyScans() {
+        for (int index = 0; index < 3; index++) {
+            updateGate(FRAGMENT_COUNT / 10);
+        }
+
+        assertThat(gate.isOpen()).isFalse();
+    }
+
     private void updateGate(int busyCount) {
         gate.update(busyCount, FRAGMENT_COUNT);
         world.runFor(Timestamps.MILLISECOND);
