@@ -98,7 +98,8 @@ final class ReplicaSelector {
         // After healing, all sessions open at once. If the first replica delivers, the others close before they start
         // scans.
         for (Upstream upstream : upstreams) {
-            if (!upstream.hasJustReopened() && !upstreams.getFirst().isAwaitingAnswer()) {
+            if (!upstream.hasReopenedWithin(timeouts.failureTimeoutNanos())
+                    && !upstreams.getFirst().isAwaitingAnswer()) {
                 upstream.sendDeferredSubscription();
             }
         }

@@ -35,6 +35,7 @@ final class Upstream implements SessionHandler {
     private final Session session;
     private final long createdNanos;
     private long reopenNanos = Long.MIN_VALUE / 2;
+    private long closeNanos;
     private boolean isSubscriptionDeferred;
     private boolean hasAnswered;
     private boolean hasEverAnswered;
@@ -62,6 +63,7 @@ final class Upstream implements SessionHandler {
         this.endpoint = endpoint;
         this.nodeName = nodeName;
         createdNanos = endpoint.monotonicNanos();
+        closeNanos = createdNanos;
         session = endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this);
         receiver.configureSession(session);
         // The replicas of a stage are in different regions, but a region's input may be reachable only through a relay.
@@ -102,13 +104,13 @@ final class Upstream implements SessionHandler {
         return isActive;
     }
 
-    /** Returns whether the session has opened after an outage, less than {@link #CONNECT_GRACE_NANOS} ago. */
-    boolean hasJustReopened() {
-        return endpoint.monotonicNanos() - reopenNanos < CONNECT_GRACE_NANOS;
+    /** Returns whether the session has opened after an outage, less than {@code durationNanos} ago. */
+    boolean hasReopenedWithin(long durationNanos) {
+        return endpoint.monotonicNanos() - reopenNanos < durationNanos;
     }
 
     boolean isAwaitingAnswer() {
-        return !hasAnswered && hasJustReopened();
+        return !hasAnswered && hasReopenedWithin(CONNECT_GRACE_NANOS);
     }
 
     /** A subscription starts a scan, so a standby whose session opens after an outage sends none until this call. */
@@ -152,7 +154,7 @@ final class Upstream implements SessionHandler {
 
     /** The time for which frames wait for the local event loop does not count, nor does the history that follows an outage. */
     boolean isLinkSlow() {
-        return !hasJustReopened()
+        return !hasReopenedWithin(CONNECT_GRACE_NANOS)
                 && getReportAgeNanos()
                                 - session.getRoundTripNanos()
                                 - endpoint.scheduler().getNetworkLagNanos()
@@ -226,9 +228,10 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onOpen(Session opened) {
-        reopenNanos = isConnecting() ? reopenNanos : endpoint.monotonicNanos();
+        boolean endsOutage = endpoint.monotonicNanos() - closeNanos > FeedReceiver.LONG_OUTAGE_NANOS;
+        reopenNanos = endsOutage ? endpoint.monotonicNanos() : reopenNanos;
         isSubscriptionDeferred = true;
-        if (isActive || isConnecting()) {
+        if (isActive || !endsOutage) {
             sendDeferredSubscription();
         }
     }
@@ -282,6 +285,7 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onClose(Session closed) {
+        closeNanos = endpoint.monotonicNanos();
         isSubscriptionDeferred = false;
         reopenNanos = Long.MIN_VALUE / 2;
 
