@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No stage combines rows that were computed over different input, and a chain's output continues after a change of replica. */
 class MixedLineageTest {
@@ -96,13 +97,30 @@ class MixedLineageTest {
 
     @Test
     void longFrameContinuesWhileOneProducerPartitionIsUnreachable() {
+        Simulation simulation = isolateProducerPartition();
+
+        simulation.runFor(12 * SECOND);
+        assertRecentRows(simulation, simulation.getSubscribers().getFirst());
+    }
+
+    @Test
+    @ExpectedToFail(value = "N202", withExceptions = AssertionError.class)
+    void longFrameMeetsItsBoundWhenOneProducerPartitionBecomesUnreachable() {
+        Simulation simulation = isolateProducerPartition();
+
+        for (int second = 0; second < 8; second++) {
+            simulation.runFor(SECOND);
+            assertRecentRows(simulation, simulation.getSubscribers().getFirst());
+        }
+    }
+
+    private static Simulation isolateProducerPartition() {
         QuerySpec query = QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'scattered'", "parallelism = 2");
         Simulation simulation = new Simulation(1, new Topology(3, 6, 1), List.of(query));
         simulation.getSource(1).setSilent(true);
         simulation.runFor(8 * SECOND);
         simulation.getCluster().listReplicas(query.name(), -3).forEach(simulation.getNetwork()::isolate);
-        simulation.runFor(12 * SECOND);
-        assertRecentRows(simulation, simulation.getSubscribers().getFirst());
+        return simulation;
     }
 
     private static void assertRecentRows(Simulation simulation, SubscriberHistory subscriber) {

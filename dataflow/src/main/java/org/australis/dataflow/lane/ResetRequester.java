@@ -16,6 +16,7 @@ final class ResetRequester {
     private final OriginTimeline timeline;
     private long withholdingSinceNanos = Long.MAX_VALUE;
     private @Nullable LineageReset request;
+    private long firstResetTime;
     private long retryNanos;
 
     ResetRequester(FragmentProgram program, OriginTimeline timeline) {
@@ -33,22 +34,26 @@ final class ResetRequester {
             request = null;
             return null;
         }
-        withholdingSinceNanos = Math.min(withholdingSinceNanos, now);
+        long resetTime = Math.max(liveLane.getLastDiscontinuity(), timeline.getLiveFrom());
+        if (withholdingSinceNanos == Long.MAX_VALUE) {
+            withholdingSinceNanos = now;
+            firstResetTime = resetTime;
+        }
         // While a fault blocks the stable frontiers, a revision can start from the stable lane. In a correction, the
         // producer's stable prefix advances, and no longer continues into its tentative output.
         boolean isRevisionOverdue = liveLane.lacksCurrentInput()
                 ? now - withholdingSinceNanos > timeline.getRecentNanos()
                 : Timestamps.add(liveLane.getMixedFrom(), timeline.getDeadlineNanos()) < frontier;
         if (isRevisionOverdue && (request == null || now >= retryNanos)) {
-// Rows before the reset stay withheld, and revisions usually repair the newest discontinuities, so the first request precedes those.
-long time = request == null ? Math.min(liveLane.getLastDiscontinuity(), Timestamps.subtract(frontier, timeline.getDeadlineNanos())) : liveLane.getLastDiscontinuity();
-retryNanos = now + (request == null ? timeline.getDeadlineNanos() : timeline.getRecentNanos());
+            // Rows before the reset stay withheld, and revisions usually repair the newest discontinuities, so the
+            // first request precedes those.
+            long time = request == null ? firstResetTime : resetTime;
+            retryNanos = now + (request == null ? timeline.getDeadlineNanos() : timeline.getRecentNanos());
             request = new LineageReset(
-                    Math.max(time, timeline.getLiveFrom()),
+                    time,
                     List.of(program.identity()
                             .withCause(MissingInput.Cause.ABSENT)
                             .withSince(liveLane.getMixedFrom())));
-            
         }
         return request;
     }
