@@ -51,9 +51,16 @@ class RevisionLabelTest {
     }
 
     @Test
-    void appliesAStoredLabelWhoseAbsentFragmentCoversTheSites() {
+    void keepsTheLabelOfARevisionThatLacksTheSameFragmentAndAnotherSite() {
         List<MissingInput> stored = List.of(describePartition(0));
         List<MissingInput> revised = List.of(describePartition(0), describeSites("r01", "0"));
+        assertThat(listRevisionLabels(stored, revised)).containsExactly(revised);
+    }
+
+    @Test
+    void appliesAStoredLabelWhoseAbsentFragmentCoversTheSites() {
+        List<MissingInput> stored = List.of(describePartition(0).withReturned(true));
+        List<MissingInput> revised = List.of(describePartition(0).withReturned(true), describeSites("r01", "0"));
         assertThat(listRevisionLabels(stored, revised)).containsExactly(revised, stored);
     }
 

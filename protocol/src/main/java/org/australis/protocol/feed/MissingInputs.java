@@ -135,12 +135,13 @@ public final class MissingInputs {
 
     /**
      * Returns whether {@code label} names all input that is absent according to {@code entries}, returned or not. An absent
-     * fragment covers every site.
+     * fragment of {@code label} covers every site, unless {@code entries} still lack it.
      */
     public static boolean coversAbsentInput(List<MissingInput> label, List<MissingInput> entries) {
         boolean coversAllSites = label.stream()
                 .anyMatch(entry -> entry.cause() == MissingInput.Cause.ABSENT
-                        && !entry.fragment().isEmpty());
+                        && !entry.fragment().isEmpty()
+                        && !isCovered(entry.withReturned(false), entries));
         List<MissingInput> requiredEntries = entries.stream()
                 .filter(entry -> !coversAllSites || !entry.fragment().isEmpty())
                 .toList();
