@@ -110,8 +110,7 @@ public final class VersionCleaner {
                             end, end, Collections.nCopies(version.scans().size(), 0)));
         }
         // A subscriber's lease may reach only one replica.
-        if (!outputs.isEmpty()
-                && outputs.stream().allMatch(output -> output.retainedFrom() > version.computeRecordStart())) {
+        if (!outputs.isEmpty() && outputs.stream().allMatch(output -> hasExpiredRecordStart(version, output))) {
             version.listVersions(snapshot).stream()
                     .filter(earlier -> earlier.id() < version.id())
                     .forEach(earlier -> VersionEntries.deleteVersion(snapshot, earlier, transaction::delete));
@@ -120,6 +119,17 @@ public final class VersionCleaner {
         return transaction.puts().isEmpty() && transaction.deletes().isEmpty()
                 ? CompletableFuture.completedFuture(false)
                 : catalog.submit(transaction);
+    }
+
+    /**
+     * Returns whether the retention has trimmed the start of a replica's record. A log can also begin late without a trim, as that of
+     * a cancelled version does, so the output in the span must cover a whole retention too.
+     */
+    private static boolean hasExpiredRecordStart(QueryEntry version, FragmentStatus output) {
+        long horizon = Timestamps.subtract(
+                Math.min(output.stableFrontier(), version.span().to()), version.retentionNanos());
+        return version.retentionNanos() != Timestamps.END
+                && Math.min(output.retainedFrom(), horizon) > version.computeRecordStart();
     }
 
     /** Returns whether a dropped query has no stored end. After its drain, that holds only if an earlier release has dropped it. */
