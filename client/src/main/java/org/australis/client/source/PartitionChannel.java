@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -189,6 +190,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             if (receipt.refusal() == null || receipt.refusal().code() == AustralisException.Code.TRIMMED) {
                 segment.admission.complete(null);
             }
+            segment.latestReceiptPosition = receipt.position();
             commitTracker.addSegment(segment, receipt.position(), receipt);
         } else if (receipt.refusal() != null) {
             segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
@@ -210,7 +212,10 @@ final class PartitionChannel implements MemberConnection.Listener {
             holeMonitor.recordReceipt(segment.streams, receipt.details().hole(), endpoint.monotonicNanos());
         }
         if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.TRIMMED) {
-            segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
+            // A later transmission decides instead, since it may be logged after a RESUME.
+            if (Objects.equals(receipt.position(), segment.latestReceiptPosition)) {
+                segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
+            }
         } else {
             segment.acknowledge(receipt.details().abandonedRows(), receipt.refusal(), endpoint.scheduler());
         }
@@ -285,6 +290,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     private void sendToPrimary(NavigableMap<Long, PendingSegment> segments, Predicate<PendingSegment> sender) {
         while (!segments.isEmpty() && sender.test(segments.firstEntry().getValue())) {
             PendingSegment segment = segments.pollFirstEntry().getValue();
+            segment.latestReceiptPosition = null;
             sentSegments.put(segment.id, segment);
         }
     }

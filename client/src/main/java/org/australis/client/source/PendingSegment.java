@@ -27,6 +27,9 @@ final class PendingSegment {
     final CompletableFuture<Void> admission = new CompletableFuture<>();
     /** The positions of its receipts, one for each primary that has logged it. */
     final List<LogPosition> receiptPositions = new ArrayList<>(0);
+    /** The position in the receipt of its last transmission, or null while there is none. */
+    @Nullable
+    LogPosition latestReceiptPosition;
 
     private final @Nullable PauseHandler pauseHandler;
     private final long originNanos;

@@ -1,0 +1,36 @@
+package org.australis.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.BEGINNING;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.ingest.log.LogEntry;
+import org.junit.jupiter.api.Test;
+
+class OutdatedRefusalTest {
+    /** The restart of a backup begins a new term, in which the source sends its live segments again. */
+    @Test
+    void segmentThatIsLoggedAfterAResumeIsNotReportedAsRefused() {
+        IngestCluster cluster = new IngestCluster(11);
+        TestSite site = cluster.createSite(0, IngestCluster.HOME);
+        List<String> names = IngestCluster.listStreamNames(0);
+        cluster.await(site.sender.send(names, BEGINNING, 10, TestSite.buildRows(5, 0, 0, 1)));
+        cluster.await(cluster.getAdministration().changeStreamStates(IngestCluster.TABLE, names, StreamState.PAUSED));
+        String primary = cluster.listPrimaries().getFirst();
+        BitSet streams = new BitSet();
+        streams.set(0, names.size());
+
+        cluster.getMember(1).crash();
+        CompletableFuture<Void> outcome = site.sender.send(names, 10, 20, TestSite.buildRows(15, 0, 0, 1));
+        cluster.world.runFor(SECOND / 20);
+        cluster.findMember(primary).getPrimary().append(new LogEntry.PauseChange(streams, false));
+        cluster.getMember(1).restart();
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(cluster.getCommittedFrontier(primary)).isEqualTo(20);
+        assertThat(outcome).isCompleted();
+    }
+}
