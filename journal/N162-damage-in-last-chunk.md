@@ -1,6 +1,6 @@
 # N162: damage in the last chunk cost every later row of it
 
-Status: fixed
+Status: open
 
 **Found by** the tester of the ingest fixes, a model. With every copy damaged, a query read 0 of 200 rows that were intact on both disks.
 
@@ -17,6 +17,10 @@ all chunks. A chunk of version 1 is sealed at the first append, which gives it a
 **Cost and limit.** 17 bytes and one memory copy per entry. The log still ends at a damaged entry after the checkpoint, which is at most 2 s
 behind the commits. That entry may be a stream's creation or a term's start, so the later ones have no defined meaning. If every member has
 such damage, `FORCE RECOVERY` leaves those spans open for their sources.
+
+**Open for version 1.** If a sealed chunk has lost its index, the entries after the last damage are now counted back from its summary. Without a summary, or between two
+damaged ranges, nothing stored says how many entries the damage covers: one long entry and several short ones leave the same bytes. A guessed index would make
+replicas differ. `ChunkVersionTest.entriesAfterSeveralDamagedOnesAreKeptInAnUnsealedChunk` is expected to fail.
 
 **Tests.** `DamagedEntryTest.membersRepairDifferentSectorsOfTheLastChunk`, `.rowsAfterASectorThatEveryMemberHasLostStayReadable` and
 `.rowsAfterAnEntryThatEveryMemberHasLostStayReadable`; `ChunkVersionTest` for version 1.

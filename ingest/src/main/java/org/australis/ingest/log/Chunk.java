@@ -420,7 +420,7 @@ public final class Chunk {
     }
 
     /** Returns a reader of the trailer's two positions, or null if the chunk was not sealed, or its trailer is torn. */
-    private static @Nullable WireReader tryReadTrailer(RecordFile source) {
+    static @Nullable WireReader tryReadTrailer(RecordFile source) {
         byte[] trailer = source.size() < source.getFirstPosition() + TRAILER_BYTES
                 ? null
                 : source.tryRead(source.size() - TRAILER_BYTES);

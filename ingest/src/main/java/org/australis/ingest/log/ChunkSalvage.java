@@ -127,11 +127,42 @@ final class ChunkSalvage {
         }
         position = source.findNextRecord(
                 damagePosition, reader -> EntryHeader.hasIndexIn(reader, nextIndex + 1, checkpointIndex + 1));
-        if (position < source.size()) {
-            currentRun = null;
-            nextIndex = EntryHeader.read(new WireReader(source.read(position))).index();
+        if (position == source.size()) {
+            return skipToLastRun(damagePosition, maxRowsEnd);
         }
+        currentRun = null;
+        nextIndex = EntryHeader.read(new WireReader(source.read(position))).index();
         return position;
+    }
+
+    /** Like {@link #skipDamage} for a sealed chunk of version 1, whose last entries can be counted back from its summary. */
+    private long skipToLastRun(long damagePosition, long maxRowsEnd) {
+        WireReader trailer = Chunk.tryReadTrailer(source);
+        long indexPosition = trailer == null ? 0 : trailer.readLong();
+        byte[] summary = trailer == null ? null : source.tryRead(trailer.readLong());
+        if (summary == null) {
+            return source.size();
+        }
+        long endIndex =
+                sourceFirstIndex + ChunkSummary.read(new WireReader(summary)).entryCount();
+        long runIndex = endIndex;
+        long runPosition = source.size();
+        long position = damagePosition;
+        while (position < indexPosition) {
+            runPosition = source.findNextRecord(
+                    position, reader -> (reader.readByte() & 0xFF) < LogEntry.Type.values().length);
+            position = runPosition;
+            for (runIndex = endIndex; position < indexPosition && source.tryRead(position) != null; runIndex--) {
+                position += source.readRecordSize(position);
+            }
+        }
+        if (position != indexPosition || runIndex <= nextIndex || runIndex > checkpointIndex + 1) {
+            return source.size();
+        }
+        currentRun = null;
+        nextIndex = runIndex;
+        rowsEnd = Math.max(rowsEnd, maxRowsEnd);
+        return runPosition;
     }
 
     /** The summary follows a damaged index, and has no tag. It begins with the number of the entries before it. */

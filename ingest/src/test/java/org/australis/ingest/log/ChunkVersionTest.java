@@ -13,6 +13,7 @@ import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unsealed chunk of format version 1, whose records have no {@link EntryHeader}. */
 class ChunkVersionTest {
@@ -57,16 +58,45 @@ class ChunkVersionTest {
     }
 
     @Test
+    void entriesAfterSeveralDamagedOnesAreKeptWithoutTheIndex() {
+        sealChunkAndDamageIndex();
+        damageSecondAndThirdEntry();
+        EntryLog log = openLog(ENTRY_COUNT + 1);
+
+        assertThat(log.getGaps()).containsExactly(new LogGap(2, 4, BEGINNING));
+        assertThat(log.readEntry(4).bytes()).isEqualTo(createEntry(4).bytes());
+    }
+
+    @Test
+    @ExpectedToFail(value = "N162", withExceptions = AssertionError.class)
+    void entriesAfterSeveralDamagedOnesAreKeptInAnUnsealedChunk() {
+        damageSecondAndThirdEntry();
+
+        assertThat(openLog().getGaps()).containsExactly(new LogGap(2, 4, BEGINNING));
+    }
+
+    @Test
     void summaryAfterADamagedIndexIsNoEntry() {
+        sealChunkAndDamageIndex();
+
+        assertThat(openLog(ENTRY_COUNT + 1).getGaps()).isEmpty();
+    }
+
+    private void damageSecondAndThirdEntry() {
+        positions
+                .subList(1, 3)
+                .forEach(position -> process.getDisk().corruptFile(PATH, position + RecordFile.RECORD_OVERHEAD_BYTES));
+    }
+
+    private void sealChunkAndDamageIndex() {
         long indexPosition = process.getDisk().getFileSize(PATH);
         EntryLog log = openLog();
         log.append(createEntry(ENTRY_COUNT + 1));
         log.sync(log::close);
         world.runFor(SECOND);
+        // The damaged file header makes the salvage run at the opening, instead of after a read.
         process.getDisk().corruptFile(PATH, 0);
         process.getDisk().corruptFile(PATH, indexPosition + RecordFile.RECORD_OVERHEAD_BYTES);
-
-        assertThat(openLog(ENTRY_COUNT + 1).getGaps()).isEmpty();
     }
 
     private EntryLog openLog() {
