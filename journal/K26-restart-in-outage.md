@@ -20,8 +20,10 @@ the unacknowledged ones under which a record was rejected, and the last one. A r
 **Failed attempt.** A row of an unknown stream first waited for a node without a timeout, which stopped the spooling. It now waits 3 s, as in any outage.
 A changed `max_clock_skew` first ended the run; it now applies from the confirmation on. The storage tester, a model, found both.
 
+An agent that had waited for its predecessor also waited for a status before it spooled. It now fetches that status in the background.
+
 **Costs and limits.** `--max-lag` costs a synchronous commit every 200 ms, and reading waits while the group's coordinator is down. The
-metadata holds 90 boundaries; beyond that, the clock waits for acknowledgements. The first run of a token on a machine needs a node, since
+metadata holds 70 boundaries; beyond that, the clock waits for acknowledgements. The first run of a token on a machine needs a node, since
 it cannot parse rows without the table's columns.
 
 **Tests.** `SpooledRowsTest.aRowThatTheClockHasRejectedIsRejectedAgain`,

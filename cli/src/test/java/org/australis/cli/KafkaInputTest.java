@@ -214,6 +214,26 @@ class KafkaInputTest extends SingleNodeFixture {
         assertThat(readRecord("malformed")).isEqualTo("1,11,1 1,11,2");
     }
 
+    /** The raised option has the same effect as the time that passes before a restart. */
+    @Test
+    void aRestartOnAnotherMachineRejectsTheRowThatWasAheadOfTheClock() throws Exception {
+        createTableAndTopic("premature");
+        String futureRow =
+                "{\"ts\":\"" + Instant.now().plusSeconds(3600).truncatedTo(ChronoUnit.MILLIS) + "\",\"n\":99}";
+        sendValues("premature", 0, formatJson(3, 1), futureRow, formatJson(4, 1));
+        try (CommandProcess _ = startCommand(createCommand("premature", "--on-error=skip"))) {
+            readRecordUntil("premature", 3);
+        }
+        Directories.deleteRecursively(directory.resolve("boundaries"));
+        runCommand("sql", "-e", "ALTER TABLE premature SET (max_clock_skew = 'unlimited')")
+                .assertSuccess();
+
+        runCommand(createCommand("premature", "--on-error=skip", "--exit-at-end", "--close"))
+                .assertSuccess();
+
+        assertThat(readRecord("premature")).isEqualTo("1,11,3 1,11,4");
+    }
+
     private static void createTableAndTopic(String name) throws Exception {
         createTable(name, 1);
         broker.createTopic(name, 1);

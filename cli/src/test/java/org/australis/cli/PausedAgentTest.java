@@ -8,26 +8,48 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The test's process holds the lock of the table's boundary file, as a paused agent of an earlier release does. */
-@Timeout(60)
+@Timeout(90)
 class PausedAgentTest extends SingleNodeFixture {
+    /**
+     * An agent of stream 1 is stopped. The test's process also holds the locks that an agent can have in the middle of a
+     * write: the shared one of a line file, and the exclusive one of the boundary file of earlier releases.
+     */
     @Test
     void pausedAgentDoesNotBlockTheAgentOfAnotherStream() throws Exception {
         createTable("paused", 1, 2);
-        runCommand("ingest", "paused", writeFile("1,1,10")).assertSuccess();
-
-        Path lockFile;
-        try (DirectoryStream<Path> paths =
-                Files.newDirectoryStream(directory.resolve("boundaries"), "*.streams.lock")) {
-            lockFile = Path.of(paths.iterator().next().toString().replace("streams.lock", "v1.json.lock"));
-        }
-        try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                FileLock _ = channel.lock();
-                CommandProcess agent = startCommand("ingest", "paused", writeFile("1,2,20"))) {
-            assertThat(agent.waitForExit()).isZero();
+        try (CommandProcess pausedAgent =
+                startCommand("ingest", "paused", writeFile("1,1,10"), "--follow", "--max-lag=100ms")) {
+            pausedAgent.waitForOutput("acknowledged 1");
+            pausedAgent.sendSignal("STOP");
+            String prefix;
+            try (DirectoryStream<Path> paths =
+                    Files.newDirectoryStream(directory.resolve("boundaries"), "*.streams.lock")) {
+                prefix = paths.iterator().next().toString().replace("streams.lock", "");
+            }
+            try (FileChannel boundaryChannel = FileChannel.open(
+                            Path.of(prefix + "v1.json.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileLock _ = boundaryChannel.tryLock();
+                    FileChannel listChannel = FileChannel.open(Path.of(prefix + "spools.v1"));
+                    FileLock _ = listChannel.lock(0, Long.MAX_VALUE, true)) {
+                // The limit begins at the bad row, so it excludes only the start of the JVM.
+                try (CommandProcess agent =
+                        startCommand("ingest", "paused", writeFile("0,2,x", "1,2,20"), "--on-error=skip")) {
+                    agent.waitForOutput("skipped");
+                    FutureTask<Integer> exit = new FutureTask<>(agent::waitForExit);
+                    Thread.ofVirtual().start(exit);
+                    assertThat(exit).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(0);
+                }
+                // A new spool directory is appended to the locked list.
+                try (CommandProcess _ = startCommand(
+                        "ingest", "paused", writeFile("5,2,50"), "--follow", "--spool", directory.resolve("other"))) {
+                    assertThat(readRecordUntil("paused", 4)).isEqualTo("1,11,10 2,12,20");
+                }
+            }
         }
     }
 }

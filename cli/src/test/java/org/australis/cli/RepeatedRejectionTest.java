@@ -85,6 +85,18 @@ class RepeatedRejectionTest extends SingleNodeFixture {
         assertThat(readRecord("siteless")).isEqualTo("10");
     }
 
+    @Test
+    void aRaisedClockSkewDoesNotAdmitARowThatSentRowsFollow() {
+        createTable("passed", 1);
+        String input = formatRows("1,1,10") + getTimeAfter(3600) + ",1,20\n" + formatTime(3) + ",1,30\n";
+        runWithInput(input, "ingest", "passed", "--on-error=skip").assertSuccess();
+        executeSql("ALTER TABLE passed SET (max_clock_skew = 'unlimited')");
+
+        runWithInput(input, "ingest", "passed", "--on-error=skip", "--close").assertSuccess();
+
+        assertThat(readRecord("passed")).isEqualTo("1,11,10 1,11,30");
+    }
+
     private static Instant getTimeAfter(int seconds) {
         return Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.MILLIS);
     }

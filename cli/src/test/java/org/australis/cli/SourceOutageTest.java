@@ -188,6 +188,22 @@ class SourceOutageTest extends SingleNodeFixture {
         }
     }
 
+    @Test
+    void anAgentThatHasWaitedForItsPredecessorSpoolsInAnOutage() throws Exception {
+        createTable("succeeded", 1, 2);
+        try (CommandProcess first =
+                        SpooledRowsTest.startFollowing("succeeded", writeFile("1,1,10", "3,1,30"), "--all-streams");
+                CommandProcess second = startCommand("ingest", "succeeded", writeFile("5,1,50"), "--follow")) {
+            second.waitForOutput("waiting until it ends");
+            node.close();
+            first.sendSignal("KILL");
+            assertThat(second.waitForOutput("rows read 1|(?<! s,) retrying").group())
+                    .isEqualTo("rows read 1");
+        } finally {
+            restartNode();
+        }
+    }
+
     private static void restartNode() {
         node.close();
         node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");

@@ -33,6 +33,10 @@ final class ClockSkewFilter {
 
     private static final String ADMITTED_PREFIX = "admitted ";
 
+    /** The digests of the records ahead of the clock. An accepted record follows the first {@link #passedDigestCount}. */
+    private final List<String> aheadDigests = new ArrayList<>();
+
+    private int passedDigestCount;
     private final UnknownStreamRows unknownStreamRows = new UnknownStreamRows();
     private final Supplier<TableDefinition> definition;
     private ClockSkew skew;
@@ -63,7 +67,12 @@ final class ClockSkewFilter {
         }
     }
 
+    /** It also makes the passed rejections final, since their admission would make the sent rows after them late. */
     void storeReadPosition(long boundary) {
+        List<String> passedDigests = aheadDigests.subList(0, passedDigestCount);
+        storeLines(passedDigests);
+        passedDigests.clear();
+        passedDigestCount = 0;
         if (position != null) {
             position.storePosition(boundary);
         }
@@ -87,11 +96,16 @@ final class ClockSkewFilter {
                 String cause = skew.describeExcess(time, clockTime);
                 String digest = computeDigest(chunk.createRejection(row, timeColumn, cause));
                 newLines.addAll(List.of(skew.maxNanos() + " " + digest, AHEAD_PREFIX + digest));
+                if (stateFiles != null) {
+                    aheadDigests.add(digest);
+                }
                 return cause;
             }
-            return !earlierDigests.isEmpty() && isRejectedAgain(chunk, row, isSpanSent, newLines)
-                    ? REPEATED_CAUSE
-                    : null;
+            if (!earlierDigests.isEmpty() && isRejectedAgain(chunk, row, isSpanSent, newLines)) {
+                return REPEATED_CAUSE;
+            }
+            passedDigestCount = aheadDigests.size();
+            return null;
         };
         String markerCause = marker.isPresent() ? findCause.apply(0) : null;
         RowChunk result = markerCause != null
@@ -125,6 +139,7 @@ final class ClockSkewFilter {
         }
         if (earlierDigests.contains(skew.maxNanos() + " " + digest)
                 || (chunk.getMarker().isEmpty() && isSpanSent.test(row))) {
+            aheadDigests.add(digest);
             return true;
         }
         newLines.add(ADMITTED_PREFIX + digest);

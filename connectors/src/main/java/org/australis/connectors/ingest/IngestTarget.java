@@ -227,6 +227,11 @@ final class IngestTarget {
         }
     }
 
+    /** Makes {@link #refreshStatuses(List)} wait for current statuses of {@code streams}. */
+    void forgetStatuses(List<String> streams) {
+        streams.forEach(statuses::remove);
+    }
+
     /** Returns the last status fetched, or null if no member of the stream's partition has answered. */
     @Nullable
     StreamStatus findStatus(String stream) {

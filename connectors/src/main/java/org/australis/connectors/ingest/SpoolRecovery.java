@@ -138,7 +138,7 @@ final class SpoolRecovery implements AutoCloseable {
         boundaryFile.loadHistories(streams);
         legacySpans.loadEnds();
         if (hasWaited) {
-            target.refreshStatuses();
+            target.forgetStatuses(streams);
         }
     }
 

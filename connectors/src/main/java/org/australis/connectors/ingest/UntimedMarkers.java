@@ -75,6 +75,13 @@ final class UntimedMarkers {
             for (Connection sender : senders) {
                 boundary = Math.max(boundary, sender.blocks.removeFirst().rowsEnd());
             }
+            // Further blocks that begin before the matched ones end are those that another sender has missed.
+            long matchedEnd = boundary;
+            for (Connection sender : senders) {
+                while (!sender.blocks.isEmpty() && sender.blocks.getFirst().rowsStart() < matchedEnd) {
+                    boundary = Math.max(boundary, sender.blocks.removeFirst().rowsEnd());
+                }
+            }
         }
         return boundary == Timestamps.BEGINNING ? OptionalLong.empty() : OptionalLong.of(boundary);
     }

@@ -113,7 +113,7 @@ public final class RowChunk {
     }
 
     /** Returns the chunk without the rows for whose index {@code findCause} is not null. They become rejections. */
-    public RowChunk rejectRows(String column, IntFunction<@Nullable String> findCause) {
+    public RowChunk rejectRows(@Nullable String column, IntFunction<@Nullable String> findCause) {
         IntArrayList keptIndexes = new IntArrayList(rows.rowCount());
         List<Rejection> newRejections = new ArrayList<>();
         for (int row = 0; row < rows.rowCount(); row++) {

@@ -52,7 +52,7 @@ final class KafkaFeed implements RowFeed {
     private long requestedBoundary = Timestamps.BEGINNING;
 
     private @Nullable KafkaFuture<Integer> partitionCountRequest;
-    private boolean hasUncommittedClockBoundary;
+    private boolean needsCommit;
     private boolean hasAcknowledgement;
     private long requestNanos = System.nanoTime();
     private long inputStart = Timestamps.END;
@@ -83,6 +83,14 @@ final class KafkaFeed implements RowFeed {
 
     @Override
     public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException {
+        // Before the first acknowledgement, a commit would hide missing input from the next run.
+        if (needsCommit && (hasAcknowledgement || describeMissingInput() == null)) {
+            if (!consumer.tryCommitOffsets(collectOffsets())) {
+                probe.reportReachability(false);
+                return Batch.EMPTY;
+            }
+            needsCommit = false;
+        }
         if (readers.isEmpty()) {
             addNewPartitions(consumer.fetchPartitionCount());
             topicCheckNanos = System.nanoTime();
@@ -90,7 +98,13 @@ final class KafkaFeed implements RowFeed {
             long waitNanos = assignedBoundary > boundary ? Math.min(timeoutNanos, REQUEST_POLL_NANOS) : timeoutNanos;
             fetchRecords(chunks.isEmpty() ? waitNanos : 0);
         }
-        Batch rows = chunks.isEmpty() ? Batch.EMPTY : chunks.removeFirst().takeRows(rejections);
+        PartitionReader.PendingChunk chunk = chunks.pollFirst();
+        Batch rows = chunk == null ? Batch.EMPTY : chunk.takeRows(rejections);
+        if (chunk != null && chunk.cursor().hasNewFutureRecord()) {
+            // The next call commits it, unless the rejection is fatal.
+            needsCommit = true;
+            return rows;
+        }
         boolean hasEnded = hasEnded();
         readers.values().stream()
                 .filter(reader -> hasEnded || keepsIncompleteBlock || !reader.hasEnded())
@@ -212,14 +226,6 @@ final class KafkaFeed implements RowFeed {
     }
 
     private void fetchRecords(long timeoutNanos) throws InterruptedException {
-        // Before the first acknowledgement, a commit would hide missing input from the next run.
-        if (hasUncommittedClockBoundary && (hasAcknowledgement || describeMissingInput() == null)) {
-            if (!consumer.tryCommitOffsets(collectOffsets())) {
-                probe.reportReachability(false);
-                return;
-            }
-            hasUncommittedClockBoundary = false;
-        }
         readers.forEach((partition, reader) -> consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader)));
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
         readers.forEach((partition, reader) -> {
@@ -230,7 +236,7 @@ final class KafkaFeed implements RowFeed {
             long clockBoundary = input.boundaries().computeClockBoundary();
             Map<TopicPartition, Long> offsets = probe.probeHighWatermarks(readers.keySet());
             if (!offsets.isEmpty() && outages.recordAnswer(System.nanoTime())) {
-                offsets.forEach((partition, offset) -> hasUncommittedClockBoundary |=
+                offsets.forEach((partition, offset) -> needsCommit |=
                         Objects.requireNonNull(readers.get(partition)).offerClockBoundary(offset, clockBoundary));
             }
             clockNanos = System.nanoTime();

@@ -18,7 +18,11 @@ import org.australis.core.value.Values;
  * @param clockBoundaries those of {@code --max-lag} on which an unacknowledged segment may depend, in offset order
  */
 record PartitionCheckpoint(
-        Position position, long readOffset, long acknowledgedTime, List<ClockBoundary> clockBoundaries) {
+        Position position,
+        long readOffset,
+        long acknowledgedTime,
+        List<ClockBoundary> clockBoundaries,
+        List<FutureRange> futureRanges) {
     private static final String FORMAT_NAME = "australis/";
 
     /** Version 1 has no clock boundaries. */
@@ -26,6 +30,9 @@ record PartitionCheckpoint(
 
     /** From {@code offset} on, a row before {@code time} is late. */
     record ClockBoundary(long offset, long time) {}
+
+    /** The records of these offsets whose time is at least {@code minTime} were ahead of the clock. */
+    record FutureRange(long firstOffset, long lastOffset, long minTime) {}
 
     /** An offset, and the state of the disorder filter before the record that has it. */
     record Position(long offset, long latestTime, long boundary) {}
@@ -35,6 +42,7 @@ record PartitionCheckpoint(
                 new Position(offset, Timestamps.BEGINNING, Timestamps.BEGINNING),
                 offset,
                 Timestamps.BEGINNING,
+                List.of(),
                 List.of());
     }
 
@@ -57,11 +65,18 @@ record PartitionCheckpoint(
         if (!metadata.startsWith(FORMAT_NAME)) {
             return createAt(committed.offset());
         }
-        if (!metadata.matches(FORMAT_NAME + "[12]( -?\\d+){4}( \\d+ -?\\d+)*")) {
+        if (!metadata.matches(FORMAT_NAME + "[12]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*")) {
             throw AustralisException.corrupt("the committed offset has the metadata " + Values.quoteText(metadata)
                     + "; expected the format " + FORMAT);
         }
-        long[] fields = Arrays.stream(metadata.split(" ", -1))
+        String[] parts = metadata.split(";", -1);
+        List<FutureRange> futureRanges = Arrays.stream(parts)
+                .skip(1)
+                .map(part -> part.split(" ", -1))
+                .map(values -> new FutureRange(
+                        Long.parseLong(values[0]), Long.parseLong(values[1]), Long.parseLong(values[2])))
+                .toList();
+        long[] fields = Arrays.stream(parts[0].split(" ", -1))
                 .skip(1)
                 .mapToLong(Long::parseLong)
                 .toArray();
@@ -70,7 +85,11 @@ record PartitionCheckpoint(
             clockBoundaries.add(new ClockBoundary(fields[index], fields[index + 1]));
         }
         return new PartitionCheckpoint(
-                new Position(committed.offset(), fields[0], fields[1]), fields[2], fields[3], clockBoundaries);
+                new Position(committed.offset(), fields[0], fields[1]),
+                fields[2],
+                fields[3],
+                clockBoundaries,
+                futureRanges);
     }
 
     OffsetAndMetadata encodeOffset() {
@@ -80,6 +99,10 @@ record PartitionCheckpoint(
                         + acknowledgedTime
                         + clockBoundaries.stream()
                                 .map(boundary -> " " + boundary.offset() + " " + boundary.time())
+                                .collect(Collectors.joining())
+                        + futureRanges.stream()
+                                .map(range ->
+                                        ";" + range.firstOffset() + " " + range.lastOffset() + " " + range.minTime())
                                 .collect(Collectors.joining()));
     }
 }

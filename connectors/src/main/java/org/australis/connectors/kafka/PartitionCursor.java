@@ -2,7 +2,9 @@ package org.australis.connectors.kafka;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.australis.connectors.ingest.DisorderFilter;
@@ -20,8 +22,8 @@ import org.australis.core.time.Timestamps;
 final class PartitionCursor {
     private static final String RESTORED_ORIGIN = "an earlier run";
 
-    /** That many fit Kafka's default {@code offset.metadata.max.bytes} of 4096. */
-    private static final int MAX_CLOCK_BOUNDARY_COUNT = 90;
+    /** With the {@link FutureRecords}, that many fit Kafka's default {@code offset.metadata.max.bytes} of 4096. */
+    private static final int MAX_CLOCK_BOUNDARY_COUNT = 70;
 
     private final DisorderFilter filter;
     private final PartitionCheckpoint start;
@@ -32,6 +34,8 @@ final class PartitionCursor {
     private final Deque<ClockBoundary> appliedClockBoundaries = new ArrayDeque<>();
 
     private final Deque<ClockBoundary> pendingClockBoundaries;
+    private final FutureRecords futureRecords;
+    private boolean hasNewFutureRecord;
     private boolean hasRejectedSinceClockBoundary;
     private Position acknowledgedPosition;
     private long offset;
@@ -40,6 +44,7 @@ final class PartitionCursor {
         this.filter = filter;
         this.start = start;
         pendingClockBoundaries = new ArrayDeque<>(start.clockBoundaries());
+        futureRecords = new FutureRecords(start.futureRanges());
         acknowledgedPosition = start.position();
         offset = acknowledgedPosition.offset();
         filter.restoreLatestTime(acknowledgedPosition.latestTime());
@@ -58,6 +63,11 @@ final class PartitionCursor {
 
     long getOffset() {
         return offset;
+    }
+
+    /** Returns whether the last chunk needs a committed checkpoint before the boundary advances. */
+    boolean hasNewFutureRecord() {
+        return hasNewFutureRecord;
     }
 
     long getLatestTime() {
@@ -100,7 +110,13 @@ final class PartitionCursor {
         if (offset >= start.readOffset()) {
             filter.advanceBoundary(start.acknowledgedTime(), RESTORED_ORIGIN);
         }
-        Batch rows = filter.filterRows(chunk, rejections.andThen(_ -> hasRejectedSinceClockBoundary = true));
+        Set<Long> rejectedOffsets = new HashSet<>();
+        Batch rows = filter.filterRows(
+                offset < start.readOffset() ? futureRecords.rejectEarlierRecords(chunk) : chunk,
+                rejections.andThen(rejection -> rejectedOffsets.add(rejection.line())));
+        hasRejectedSinceClockBoundary |= !rejectedOffsets.isEmpty();
+        hasNewFutureRecord = futureRecords.addRejections(
+                chunk, rejectedOffsets, Math.max(filter.getLatestTime(), filter.getBoundary()));
         if (nextOffset > offset) {
             offset = nextOffset;
             Position position = new Position(offset, filter.getLatestTime(), filter.getBoundary());
@@ -132,6 +148,7 @@ final class PartitionCursor {
                 Math.max(offset, start.readOffset()),
                 time,
                 Stream.concat(appliedClockBoundaries.stream(), pendingClockBoundaries.stream())
-                        .toList());
+                        .toList(),
+                futureRecords.trimRanges(acknowledgedPosition.offset()));
     }
 }
