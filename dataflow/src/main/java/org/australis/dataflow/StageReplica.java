@@ -180,7 +180,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 !failure.isEmpty(),
                 inputs == null ? lacksReleasedOutput() : inputs.isTrimmed(),
                 backlog == null ? null : backlog.findCopySource());
-        if (inputs == null && lacksReleasedOutput() && recovery.hasNoPeerWithLaterState()) {
+        if (inputs == null
+                && lacksReleasedOutput()
+                && (recovery.hasNoPeerWithLaterState() || query.isContinuedAt(getLoggedFrontier()))) {
             getOutputs().getFirst().skipDamagedSpan(query.findReleasedEnd());
             getBroadcaster(0).announceStableFrontier(getLoggedFrontier());
         }

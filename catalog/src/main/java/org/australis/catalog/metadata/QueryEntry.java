@@ -104,6 +104,24 @@ public record QueryEntry(
                 .toList();
     }
 
+    /** Returns the repairs that continue this version, and have not reached the end of its span. */
+    public List<QueryEntry> listUnfinishedContinuations(CatalogSnapshot snapshot) {
+        return listRepairs(snapshot).stream()
+                .filter(repair -> repair.continuesFailedVersion() && !repair.dropped)
+                .toList();
+    }
+
+    /** Returns {@link #listVersions}, with each unfinished continuation instead of the version that it continues. */
+    public List<QueryEntry> listProducers(CatalogSnapshot snapshot) {
+        return listVersions(snapshot).stream()
+                .map(version -> version.id == id || !version.dropped
+                        ? version
+                        : version.listUnfinishedContinuations(snapshot).stream()
+                                .findFirst()
+                                .orElse(version))
+                .toList();
+    }
+
     /** Returns the name that statements use for the query of this version or repair. */
     public String resolveQueryName() {
         return name.replaceFirst("@.*", "");

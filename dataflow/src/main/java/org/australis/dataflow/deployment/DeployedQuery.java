@@ -107,7 +107,7 @@ public final class DeployedQuery {
 
     /** Returns whether an earlier version may still extend its record, which subscribers read before this one's. */
     public boolean hasUnfinishedPredecessor() {
-        return entry.listVersions(catalog.getSnapshot()).stream()
+        return entry.listProducers(catalog.getSnapshot()).stream()
                 .anyMatch(version -> version.id() != entry.id() && version.holdsInput(catalog.getSnapshot()));
     }
 
@@ -153,6 +153,13 @@ public final class DeployedQuery {
 
     public List<QueryEntry> listRepairs() {
         return entry.listRepairs(catalog.getSnapshot());
+    }
+
+    /** Returns whether other SQL continues this failed version at or before {@code time}, so that no peer has computed later output. */
+    public boolean isContinuedAt(long time) {
+        return listRepairs().stream()
+                .anyMatch(repair ->
+                        repair.continuesFailedVersion() && repair.span().from() <= time);
     }
 
     public int findFirstHostedStage() {

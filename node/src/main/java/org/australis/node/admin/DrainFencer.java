@@ -92,7 +92,7 @@ public final class DrainFencer {
         if (versions.isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }
-        return QueryFence.commitFence(caller, snapshot, versions.getFirst())
+        return QueryFence.commitFence(caller, snapshot, versions)
                 .thenCompose(fence -> scheduler.offload(() -> {
                     for (QueryEntry version : versions) {
                         DrainEntry drain = Objects.requireNonNull(DrainEntry.find(snapshot, version));
@@ -105,7 +105,7 @@ public final class DrainFencer {
                     fence.putResolution(draft);
                     return true;
                 }))
-                .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, versions.getFirst(), error));
+                .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, versions, error));
     }
 
     /** A replaced version covers all input before {@code fence}, so that it leaves no gap before the output of its successor. */

@@ -31,8 +31,8 @@ import org.australis.ingest.streams.TableFence;
 record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable) {
     /** If the caller does not resolve the fence, the primaries do so after a timeout. */
     static CompletableFuture<QueryFence> commitFence(
-            PartitionCaller caller, CatalogSnapshot snapshot, QueryEntry query) {
-        List<TableEntry> tables = listResolvedTables(snapshot, query);
+            PartitionCaller caller, CatalogSnapshot snapshot, List<QueryEntry> versions) {
+        List<TableEntry> tables = listResolvedTables(snapshot, versions);
         return Futures.collectAll(tables.stream()
                         .map(table ->
                                 caller.commitFences(snapshot, table.definition().name(), table.membershipVersion()))
@@ -60,16 +60,19 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
     }
 
     static List<String> listTableNames(CatalogSnapshot snapshot, QueryEntry version) {
-        return QueryFence.listResolvedTables(snapshot, version).stream()
+        return QueryFence.listResolvedTables(snapshot, List.of(version)).stream()
                 .map(table -> table.definition().name())
                 .sorted()
                 .toList();
     }
 
     /** Returns the fenced tables at their next membership version. A dropped query may be limited only by a temporal join's versions. */
-    static List<TableEntry> listResolvedTables(CatalogSnapshot snapshot, QueryEntry query) {
-        return (query.dropped() ? IntStream.range(0, query.scans().size()) : streamFencedScans(query))
-                .mapToObj(scan -> query.plan().scans().get(scan).table())
+    private static List<TableEntry> listResolvedTables(CatalogSnapshot snapshot, List<QueryEntry> versions) {
+        return versions.stream()
+                .flatMap(query -> (query.dropped()
+                                ? IntStream.range(0, query.scans().size())
+                                : streamFencedScans(query))
+                        .mapToObj(scan -> query.plan().scans().get(scan).table()))
                 .distinct()
                 .map(name -> snapshot.get(TableEntry.KIND, name))
                 .map(table -> new TableEntry(table.definition(), table.membershipVersion() + 1, table.streams()))
@@ -101,9 +104,9 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
 
     /** Resolves the fence without any other change, and then fails with {@code error}. */
     static <T> CompletableFuture<T> abandonFence(
-            Catalog catalog, CatalogSnapshot snapshot, QueryEntry query, Throwable error) {
+            Catalog catalog, CatalogSnapshot snapshot, List<QueryEntry> versions, Throwable error) {
         Transaction transaction = Transaction.create();
-        for (TableEntry table : listResolvedTables(snapshot, query)) {
+        for (TableEntry table : listResolvedTables(snapshot, versions)) {
             transaction.requireUnchanged(
                     snapshot, TableEntry.KIND, table.definition().name());
             transaction.put(TableEntry.KIND, table.definition().name(), table);

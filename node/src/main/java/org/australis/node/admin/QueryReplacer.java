@@ -1,6 +1,7 @@
 package org.australis.node.admin;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -28,6 +29,14 @@ import org.australis.transport.Endpoint;
 
 /** Replaces a running query: it plans the new version, fences the old one, and records both in one draft. */
 final class QueryReplacer {
+    /**
+     * The arguments of {@link VersionPlanner#putContinuation}. It names the entries, since a cancellation can still shorten their spans.
+     *
+     * @param requestedBoundary the earliest boundary that the statement's start allows, or {@code Timestamps.BEGINNING}
+     */
+    private record Continuation(
+            String versionName, String failedName, QueryEntry candidate, long recordEnd, long requestedBoundary) {}
+
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final PartitionCaller caller;
@@ -51,17 +60,12 @@ final class QueryReplacer {
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
-                .thenCompose(candidate -> continueFailedPredecessors(statement, oldVersion, candidate, draft)
-                        .thenApply(_ -> candidate))
-                .thenCompose(candidate -> statement.options().start() instanceof StartOption.At
-                        ? CompletableFuture.completedFuture(candidate)
-                        : extendToHeldInput(draft.getSnapshot(), oldVersion, candidate))
-                .thenCompose(candidate -> Futures.prefixError(
-                        findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
-                            requireNoGap(statement, draft.getSnapshot(), oldVersion, candidate, recordEnd);
-                            return putVersions(draft, oldVersion, candidate, recordEnd, true);
-                        }),
-                        statement.position().toString()))
+                .thenCompose(candidate -> planContinuations(statement, oldVersion, candidate, draft)
+                        .thenCompose(continuations -> replaceLatestVersion(statement, oldVersion, candidate, draft)
+                                .thenApply(boundary -> {
+                                    continuations.forEach(continuation -> putContinuation(draft, continuation));
+                                    return boundary;
+                                })))
                 .thenApply(boundary -> {
                     // The old version runs again up to the boundary, which makes its record durable.
                     draft.deleteFailures(oldVersion);
@@ -69,22 +73,50 @@ final class QueryReplacer {
                 });
     }
 
-    /** Gives the rest of the span of each replaced version that has failed to the SQL of {@code candidate}. */
-    private CompletableFuture<?> continueFailedPredecessors(
+    private CompletableFuture<Long> replaceLatestVersion(
+            Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry planned, CatalogDraft draft) {
+        return (statement.options().start() instanceof StartOption.At
+                        ? CompletableFuture.completedFuture(planned)
+                        : extendToHeldInput(draft.getSnapshot(), oldVersion, planned))
+                .thenCompose(candidate -> Futures.prefixError(
+                        findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
+                            requireNoGap(statement, draft.getSnapshot(), oldVersion, candidate, recordEnd);
+                            return putVersions(draft, oldVersion, candidate, recordEnd, true);
+                        }),
+                        statement.position().toString()));
+    }
+
+    /** Does nothing if the failed version has been cancelled, or if only the statement's start excludes the new SQL from its span. */
+    private static void putContinuation(CatalogDraft draft, Continuation continuation) {
+        QueryEntry version = draft.getSnapshot().get(QueryEntry.KIND, continuation.versionName());
+        QueryEntry failed = draft.getSnapshot().get(QueryEntry.KIND, continuation.failedName());
+        QueryEntry candidate = continuation.candidate();
+        boolean isPostponed = continuation.requestedBoundary() >= failed.span().to()
+                && VersionPlanner.computeEarliestBoundary(version, candidate.plan(), candidate.start())
+                        < failed.span().to();
+        if (!failed.dropped() && !isPostponed) {
+            VersionPlanner.putContinuation(draft, version, failed, candidate, continuation.recordEnd());
+        }
+    }
+
+    /** Plans to give the rest of the span of each replaced version that has failed to the SQL of {@code candidate}. */
+    private CompletableFuture<List<Continuation>> planContinuations(
             Statement.CreateQuery statement, QueryEntry latest, QueryEntry candidate, CatalogDraft draft) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         return Futures.collectAll(latest.listVersions(snapshot).stream()
-                .filter(version -> version.id() != latest.id())
-                .flatMap(version -> Stream.concat(
-                                Stream.of(version),
-                                version.listRepairs(snapshot).stream().filter(QueryEntry::continuesFailedVersion))
-                        .filter(entry -> QueryFailures.read(snapshot, entry).findQueryFailure() != null)
-                        .map(failed -> continueFailedEntry(statement, version, failed, candidate, draft)))
-                .toList());
+                        .filter(version -> version.id() != latest.id())
+                        .flatMap(version -> Stream.concat(
+                                        Stream.of(version), version.listUnfinishedContinuations(snapshot).stream())
+                                .filter(entry ->
+                                        QueryFailures.read(snapshot, entry).findQueryFailure() != null)
+                                .map(failed -> planContinuation(statement, version, failed, candidate, draft)))
+                        .toList())
+                .thenApply(continuations ->
+                        continuations.stream().flatMap(Optional::stream).toList());
     }
 
-    /** Completes with false if {@code failed} cannot tell how much it has delivered, since other SQL could then change stable rows. */
-    private CompletableFuture<Boolean> continueFailedEntry(
+    /** Plans nothing if {@code failed} cannot tell how much it has delivered, since other SQL could then change stable rows. */
+    private CompletableFuture<Optional<Continuation>> planContinuation(
             Statement.CreateQuery statement,
             QueryEntry version,
             QueryEntry failed,
@@ -95,11 +127,14 @@ final class QueryReplacer {
         return extendToHeldInput(snapshot, failed, candidate.withStart(earliestStart))
                 .thenCombine(findRecordEnd(snapshot, failed), (extended, recordEnd) -> {
                     if (recordEnd == Timestamps.END) {
-                        return false;
+                        return Optional.empty();
                     }
                     requireNoGap(statement, snapshot, failed, extended, recordEnd);
-                    VersionPlanner.putContinuation(draft, version, failed, extended, recordEnd);
-                    return true;
+                    long requestedBoundary = statement.options().start() instanceof StartOption.At
+                            ? VersionPlanner.computeEarliestBoundary(version, candidate.plan(), candidate.start())
+                            : Timestamps.BEGINNING;
+                    return Optional.of(
+                            new Continuation(version.name(), failed.name(), extended, recordEnd, requestedBoundary));
                 });
     }
 
@@ -210,22 +245,29 @@ final class QueryReplacer {
         }
     }
 
-    /** A failed version with a known {@code recordEnd} needs no fence, and is continued without a gap. */
+    /** A failed version with a known {@code recordEnd} is continued without a gap. It needs a fence only to be cancelled. */
     private CompletableFuture<Long> putVersions(
             CatalogDraft draft,
             QueryEntry oldVersion,
             QueryEntry candidate,
             long recordEnd,
             boolean cancelsScheduledVersions) {
-        if (recordEnd != Timestamps.END) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        List<QueryEntry> fencedVersions = oldVersion.listVersions(snapshot).stream()
+                .filter(version -> version.id() == oldVersion.id() || (cancelsScheduledVersions && !version.dropped()))
+                .toList();
+        boolean mayCancel = fencedVersions.size() > 1;
+        if (recordEnd != Timestamps.END && (!mayCancel || recordEnd > oldVersion.computeRecordStart())) {
             return endpoint.scheduler()
                     .offload(() -> VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd));
         }
-        CatalogSnapshot snapshot = draft.getSnapshot();
-        return QueryFence.commitFence(caller, snapshot, oldVersion)
+        fencedVersions.stream()
+                .flatMap(version -> version.plan().scans().stream())
+                .forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
+        return QueryFence.commitFence(caller, snapshot, fencedVersions)
                 .thenCompose(fence -> endpoint.scheduler()
-                        .offload(() -> resolveFence(draft, oldVersion, candidate, fence, cancelsScheduledVersions)))
-                .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, oldVersion, error));
+                        .offload(() -> resolveFence(draft, oldVersion, candidate, fence, recordEnd, mayCancel)))
+                .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, fencedVersions, error));
     }
 
     private static long resolveFence(
@@ -233,15 +275,16 @@ final class QueryReplacer {
             QueryEntry oldVersion,
             QueryEntry candidate,
             QueryFence fence,
+            long recordEnd,
             boolean cancelsScheduledVersions) {
         QueryEntry predecessor = cancelsScheduledVersions
                 ? ScheduledVersions.cancelVersions(draft, oldVersion, candidate, fence)
                 : oldVersion;
-        long boundary = predecessor.dropped()
-                ? VersionPlanner.putVersions(draft, predecessor, candidate, predecessor.computeRecordStart())
+        long knownEnd = predecessor.dropped() ? predecessor.computeRecordStart() : recordEnd;
+        long boundary = knownEnd != Timestamps.END
+                ? VersionPlanner.putVersions(draft, predecessor, candidate, knownEnd)
                 : putVersionsAtFence(draft, oldVersion, candidate, fence);
         fence.putResolution(draft);
-        oldVersion.plan().scans().forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
         return boundary;
     }
 

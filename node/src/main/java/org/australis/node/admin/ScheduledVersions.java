@@ -14,6 +14,8 @@ final class ScheduledVersions {
     /**
      * Moves the end of the current version back to where {@code candidate} can begin. The later versions keep their entries, with
      * empty spans, since subscribers know their ids. Returns the entry that stands for {@code latest} afterwards.
+     *
+     * @param fence covers the tables of all versions that are not dropped
      */
     static QueryEntry cancelVersions(CatalogDraft draft, QueryEntry latest, QueryEntry candidate, QueryFence fence) {
         CatalogSnapshot snapshot = draft.getSnapshot();
@@ -36,13 +38,12 @@ final class ScheduledVersions {
     }
 
     private static boolean isFenced(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
-        return !version.dropped()
-                && fence.fencesByTable().keySet().containsAll(QueryFence.listTableNames(snapshot, version))
-                && fence.limitsQuery(snapshot, version);
+        return !version.dropped() && fence.limitsQuery(snapshot, version);
     }
 
     private static boolean hasNoOutput(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
         return version.span().to() <= version.computeRecordStart()
+                || (!version.dropped() && QueryFence.hasEmptyScan(snapshot, version))
                 || (isFenced(snapshot, version, fence)
                         && fence.computeBoundary(snapshot, version) <= version.computeRecordStart());
     }

@@ -139,7 +139,7 @@ public final class StatusService {
                     snapshot,
                     query.listVersions(snapshot).size() == 1 ? query.id() : 0,
                     List.of(query),
-                    query.listVersions(snapshot).stream()
+                    query.listProducers(snapshot).stream()
                             .filter(version -> version.id() == query.id() || !version.dropped())
                             .flatMap(version -> version.plan().scans().stream())
                             .map(QueryPlan.Scan::table)
@@ -191,10 +191,10 @@ public final class StatusService {
                     streamStatuses,
                     queries.stream()
                             .map(query -> QuerySummary.summarizeQuery(
-                                    query.listVersions(snapshot),
+                                    query.listProducers(snapshot),
                                     fragments,
                                     RecordFrontier.computeFrontier(
-                                            snapshot, query.listVersions(snapshot), fragments, streamStatuses),
+                                            snapshot, query.listProducers(snapshot), fragments, streamStatuses),
                                     scanErrors,
                                     diagnosis,
                                     PlanCheckEntry.findProblem(snapshot, query)))

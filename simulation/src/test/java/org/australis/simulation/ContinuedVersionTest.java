@@ -1,0 +1,73 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.BEGINNING;
+import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.ScriptedCluster.READINGS;
+
+import java.util.List;
+import org.australis.protocol.admin.ClusterStatus.QueryStatus;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A failed version that other SQL continues is unfinished until that has reached the boundary. */
+class ContinuedVersionTest extends FailingQueryFixture {
+    private static final int LAGGING_FRONTIER_SECOND = 10;
+
+    private List<String> failedReplicas = List.of();
+
+    /** Leaves a version that has failed at second 3, and whose boundary is second 20. */
+    @BeforeEach
+    void failReplacedVersion() {
+        script.createStream(READINGS, 2);
+        createQuery(PAIRS);
+        failedReplicas = listReplicas();
+        script.commitSegment(1, 0, 3);
+        script.cluster.executeSql(REPLACEMENT.replace(" AS SELECT", " WITH (start = '1970-01-01 00:00:20') AS SELECT"));
+        nextSecond = 3;
+        commitBurst();
+        script.commitSegment(1, 4, 20);
+        nextSecond = 20;
+        script.commitSegment(2, 0, LAGGING_FRONTIER_SECOND);
+        sendSeconds(5);
+        assertThat(script.showQueries()).anyMatch(row -> row.contains("failed"));
+    }
+
+    @Test
+    void statusHasTheFrontierAndMissingInputOfTheContinuation() {
+        script.cluster.executeSql(REPLACEMENT);
+        sendSeconds(30);
+
+        QueryStatus status = script.cluster
+                .await(script.cluster.getAdmin().getStatus("q"))
+                .queries()
+                .getFirst();
+
+        assertThat(status.stableFrontier()).isEqualTo(LAGGING_FRONTIER_SECOND * SECOND);
+        assertThat(status.missing()).isNotEmpty();
+    }
+
+    @Test
+    void continuationIsReadableWithoutOneReplicaOfTheFailedVersion() {
+        script.world.getProcess(failedReplicas.getLast()).crash();
+        sendSeconds(5);
+
+        script.cluster.executeSql(REPLACEMENT);
+        script.commitSegment(2, LAGGING_FRONTIER_SECOND, 100);
+        sendSeconds(3);
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(15 * SECOND);
+
+        assertThat(reader.getStableRows()).hasSize(BURST_ROW_COUNT + nextSecond - 20);
+    }
+
+    @Test
+    void retentionOfALaterVersionWaitsForTheContinuation() {
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (retention = '20s') AS " + PAIRS);
+        script.commitSegment(2, LAGGING_FRONTIER_SECOND, 1000);
+
+        sendSeconds(120);
+
+        assertThat(script.showQueries()).anyMatch(row -> row.contains("q@1")).anyMatch(row -> row.contains("failed"));
+    }
+}
