@@ -7,7 +7,6 @@ Status: fixed
 - **Fix.** A repair is a temporary query with the version's plan and the lost span. It is in no record: the version's replicas fetch the span from it as from a peer,
   and then delete it. Running versions use it too. When a version releases its input, `RecordEndEntry` stores the end of its record, so that erased replicas know what
   they lack, and the number of its tables' streams.
-- **Limit.** A stream that is created after a drop can have rows within the record's span, and a recomputation would include them. Such a span stays an error.
-  So does that of a version which an earlier release stopped, since nothing tells which streams it read. See [N248](N248-repair-with-later-stream.md).
+- **Limit.** A span of a version that an earlier release stopped stays an error, since nothing tells which streams it read. See [N248](N248-repair-with-later-stream.md).
 - **Rejected.** Inserting a version into the chain: subscribers rely on ascending ids, and if it failed, the intact output after the block would be lost too.
 - **Tests.** `RecomputedRecordTest.lostRecordOfADroppedOrReplacedVersionIsRecomputed` and `StoppedRecordTest.damagedBlockOfAFailedQueryIsRecomputed`.

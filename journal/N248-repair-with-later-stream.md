@@ -3,9 +3,10 @@
 Status: open
 
 - **Found by** the developer of the fix of [K2](K2-record-repair.md), a model.
-- **Symptom.** Every copy of a block of a dropped or replaced version is damaged. Readers get an error although the input is retained, if a stream that was
-  created later starts before that block's end, or if an earlier release stopped the version.
-- **Cause.** A repair must read exactly the streams that the version read. An earlier release stored nothing that tells which those were, so no exact repair is possible there.
-- **Examined, not built.** Limiting the repair by `lastMembershipVersion`. A stream that is created while no query runs gets no new membership version, and a scan
-  excludes a stream only by ending its partition's rows at that stream's start. It needs a filter by stream in the reads of the ingest log.
-- **Test.** `RecomputedRecordTest.lostFirstBlockIsRecomputedWithoutALaterStream`, which is expected to fail.
+- **Symptom.** Every copy of a block of a dropped or replaced version is damaged. Readers got an error although the input was retained, if a stream that was
+  created later started before that block's end. They still do if an earlier release stopped the version.
+- **Cause.** A repair must read exactly the streams that the version read.
+- **Fixed: a later stream.** The repair reads only the streams that `RecordEndEntry` counts, and the ingest log omits the rows of the others.
+  `lastMembershipVersion` could not do that: a stream that is created while no query runs gets no new membership version.
+- **Open: an earlier release.** It stored nothing that tells which streams existed. A guess could change stable rows, which is worse than the error.
+- **Tests.** `RecomputedRecordTest.lostFirstBlockIsRecomputedWithoutALaterStream`, and `lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputed`, which is expected to fail.

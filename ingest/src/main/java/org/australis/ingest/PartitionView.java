@@ -87,13 +87,18 @@ public interface PartitionView {
      * Returns each readable row of all streams in {@code [from, to)} once, in any order. Recent rows come from memory,
      * and older ones through a bounded cache of decoded batches.
      */
-    Batch read(long from, long to);
+    default Batch read(long from, long to) {
+        return read(from, to, new BitSet());
+    }
+
+    /** Like {@link #read(long, long)}, without the rows of {@code excludedStreams}, which are indexes into {@link #getStreams}. */
+    Batch read(long from, long to, BitSet excludedStreams);
 
     /**
-     * Reads the committed rows of all streams in {@code [from, to)}, without the caches of live input and without
+     * Reads the committed rows of all but {@code excludedStreams} in {@code [from, to)}, without the caches of live input and without
      * waiting for the disk. The supplier decodes them, and may be called on another thread.
      */
-    CompletableFuture<Supplier<Batch>> readBacklog(long from, long to);
+    CompletableFuture<Supplier<Batch>> readBacklog(long from, long to, BitSet excludedStreams);
 
     /** Completes when {@link #findStepEnd} and {@link #readBacklog} find the first rows of a span without waiting for the disk. */
     CompletableFuture<Void> prefetchIndexes(long from, long to, int rowCount);

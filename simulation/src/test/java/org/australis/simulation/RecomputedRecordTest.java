@@ -8,13 +8,16 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.io.Capacities;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages the same block in every replica of a record whose input is retained. */
@@ -75,32 +78,44 @@ class RecomputedRecordTest {
         assertThat(script.cluster.getCatalog().list(QueryEntry.KIND)).hasSize(isReplaced ? 2 : 1);
     }
 
-    @Test
-    void lostFirstBlockIsAnErrorIfALaterStreamWouldChangeIt() {
-        RecordReader reader = readLostBlockAfterALaterStream();
+    @ParameterizedTest
+    @ValueSource(strings = {"r1", "r2"})
+    void lostFirstBlockIsRecomputedWithoutALaterStream(String laterStreamRegion) {
+        createQuery(2);
+        sendSeconds(60);
+        script.cluster.executeSql("DROP QUERY q");
+        RecordReader originalReader = script.subscribe("q", BEGINNING);
+        script.world.runFor(15 * SECOND);
+        script.cluster.executeSql(
+                "CREATE STREAM '2' INTO readings WITH (region = '" + laterStreamRegion + "', start = 'earliest')");
+        script.startSource(READINGS, 2);
+        script.commitSegment(2, 0, 1, new ScriptedCluster.Reading(0, 0));
 
-        assertThat(reader.getStableRows()).isEmpty();
-        assertThat(reader.getFailure()).contains("has a gap");
+        damageRecord(0);
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(20 * SECOND);
+
+        assertThat(reader.getStableRows()).hasSize(30).isEqualTo(originalReader.getStableRows());
     }
 
     @Test
     @ExpectedToFail(value = "N248", withExceptions = AssertionError.class)
-    void lostFirstBlockIsRecomputedWithoutALaterStream() {
-        assertThat(readLostBlockAfterALaterStream().getStableRows()).hasSize(30);
-    }
-
-    private RecordReader readLostBlockAfterALaterStream() {
+    void lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputed() {
         createQuery(2);
         sendSeconds(60);
         script.cluster.executeSql("DROP QUERY q");
         script.world.runFor(15 * SECOND);
-        script.cluster.executeSql("CREATE STREAM '2' INTO readings WITH (region = 'r2', start = 'earliest')");
-        script.startSource(READINGS, 2);
-        script.commitSegment(2, 0, 60, new ScriptedCluster.Reading(0, 0));
+        Transaction transaction = Transaction.create();
+        transaction.delete(
+                RecordEndEntry.KIND,
+                RecordEndEntry.formatName(script.cluster.getCatalog().get(QueryEntry.KIND, "q")));
+        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+
         damageRecord(0);
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runFor(20 * SECOND);
-        return reader;
+
+        assertThat(reader.getStableRows()).hasSize(30);
     }
 
     private void createQuery(int replicaCount) {

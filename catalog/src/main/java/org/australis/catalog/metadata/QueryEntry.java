@@ -131,6 +131,11 @@ public record QueryEntry(
         return resolveQueryName() + REPAIR_MARKER + id + "-" + repairId;
     }
 
+    /** Returns the id of the version that this repair belongs to. */
+    long parseRepairedVersionId() {
+        return Long.parseLong(name, name.indexOf(REPAIR_MARKER) + REPAIR_MARKER.length(), name.lastIndexOf('-'), 10);
+    }
+
     /** Returns the time from which subscribers read the last stage. */
     public long computeRecordStart() {
         return Math.max(start, span.from());

@@ -2,9 +2,11 @@ package org.australis.catalog.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.time.Timestamps;
@@ -51,9 +53,11 @@ public record QueryStreams(List<Scan> scans) {
         for (int scan = 0; scan < tables.size(); scan++) {
             StreamMatcher matcher = matchers.apply(scan);
             long lastVersion = query.scans().get(scan).lastMembershipVersion();
+            Predicate<String> isEligible = createNameFilter(snapshot, query, scan);
             List<TableEntry.Stream> streams = tables.get(scan).streams().stream()
-                    .filter(stream ->
-                            stream.membershipVersion() <= lastVersion && matcher.matches(stream.name(), stream.site()))
+                    .filter(stream -> stream.membershipVersion() <= lastVersion
+                            && isEligible.test(stream.name())
+                            && matcher.matches(stream.name(), stream.site()))
                     .toList();
             streamsByScan.add(streams);
             // The versions of a temporal join produce no output by themselves.
@@ -70,6 +74,27 @@ public record QueryStreams(List<Scan> scans) {
                     table.streams().isEmpty() || (streams.isEmpty() && !hasEventStream)));
         }
         return new QueryStreams(List.copyOf(scans));
+    }
+
+    /** Returns which streams a scan may read. A recomputation omits those created after its version had released its input. */
+    public static Predicate<String> createNameFilter(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
+        RecordEndEntry recordEnd = query.isRepair() && !query.continuesFailedVersion()
+                ? RecordEndEntry.findByVersionId(snapshot, query.parseRepairedVersionId())
+                : null;
+        if (recordEnd == null) {
+            return _ -> true;
+        }
+        Set<String> names =
+                snapshot
+                        .get(
+                                TableEntry.KIND,
+                                query.plan().scans().get(scanIndex).table())
+                        .streams()
+                        .stream()
+                        .limit(recordEnd.streamCounts().get(scanIndex))
+                        .map(TableEntry.Stream::name)
+                        .collect(Collectors.toSet());
+        return names::contains;
     }
 
     public static StreamMatcher compileMatcher(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {

@@ -28,7 +28,11 @@ public record RecordEndEntry(long end, long maxEnd, List<Integer> streamCounts) 
     }
 
     public static @Nullable RecordEndEntry find(CatalogSnapshot snapshot, QueryEntry version) {
-        return snapshot.find(KIND, formatName(version));
+        return findByVersionId(snapshot, version.id());
+    }
+
+    static @Nullable RecordEndEntry findByVersionId(CatalogSnapshot snapshot, long versionId) {
+        return snapshot.find(KIND, Long.toString(versionId));
     }
 
     public static String formatName(QueryEntry version) {

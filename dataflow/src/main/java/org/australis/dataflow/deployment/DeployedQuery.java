@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.DrainEntry;
@@ -245,6 +246,11 @@ public final class DeployedQuery {
         return stream.membershipVersion()
                         <= Math.min(membershipVersion, entry.scans().get(scan).lastMembershipVersion())
                 && matchesStream(scan, stream);
+    }
+
+    /** See {@link QueryStreams#createNameFilter}. */
+    public Predicate<String> createStreamNameFilter(int scan) {
+        return QueryStreams.createNameFilter(catalog.getSnapshot(), entry, scan);
     }
 
     public boolean matchesStream(int scan, TableEntry.Stream stream) {

@@ -36,6 +36,7 @@ final class InputBlock implements FragmentInput {
                 && time < span.to()
                 && key.partition().equals(input.getKey().partition())
                 && key.rowsEnd() == input.getKey().rowsEnd()
+                && key.excludedStreams().equals(input.getKey().excludedStreams())
                 && key.streamIndexes().equals(input.getKey().streamIndexes());
     }
 

@@ -187,11 +187,15 @@ public final class ScanHost {
         QueryEntry.ScanAssignment assignment = query.getEntry().scans().get(feed.scan());
         boolean isFinal = assignment.lastMembershipVersion() < feed.membershipVersion();
         BitSet streamIndexes = new BitSet();
+        BitSet excludedStreams = new BitSet();
+        Predicate<String> isEligible = query.createStreamNameFilter(feed.scan());
         long rowsEnd = Timestamps.END;
         long stableLimit = Timestamps.END;
         for (int index = 0; index < view.getStreams().size(); index++) {
             TableEntry.Stream stream = view.getStreams().get(index).getDefinition();
-            if (query.readsStream(feed.scan(), stream, feed.membershipVersion())) {
+            if (!isEligible.test(stream.name())) {
+                excludedStreams.set(index);
+            } else if (query.readsStream(feed.scan(), stream, feed.membershipVersion())) {
                 streamIndexes.set(index);
             } else if (isFinal && query.matchesStream(feed.scan(), stream)) {
                 rowsEnd = Math.min(rowsEnd, stream.start());
@@ -205,6 +209,7 @@ public final class ScanHost {
                 partition,
                 isOutdated,
                 streamIndexes,
+                excludedStreams,
                 rowsEnd,
                 stableLimit,
                 isFinal ? Long.MAX_VALUE : feed.membershipVersion(),

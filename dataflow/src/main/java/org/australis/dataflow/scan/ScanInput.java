@@ -36,6 +36,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
      *
      * @param outdated whether the consumer may know streams that this member does not. All output is then tentative.
      * @param streamIndexes the streams whose frontiers count
+     * @param excludedStreams the streams whose rows are omitted, since the version that is repaired did not read them
      * @param rowsEnd the start of the first matching stream that is excluded for being too new. The streams that count
      *     have no stable row from then on.
      * @param stableLimit the start of the first matching stream that the consumer does not know yet. Earlier releases
@@ -46,6 +47,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
             PartitionId partition,
             boolean outdated,
             BitSet streamIndexes,
+            BitSet excludedStreams,
             long rowsEnd,
             long stableLimit,
             long membershipVersion,
@@ -263,7 +265,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     /** See {@link PartitionView#readBacklog}. */
     CompletableFuture<Supplier<Batch>> readBacklog(long from, long to) {
-        return view.readBacklog(from, to);
+        return view.readBacklog(from, to, key.excludedStreams());
     }
 
     private Batch readRows(long from, long to) {
@@ -273,7 +275,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
                     "this member of " + key.partition() + " has no rows before "
                             + Timestamps.format(findReadableTime(from)));
         }
-        return from < key.rowsEnd() ? view.read(from, Math.min(to, key.rowsEnd())) : Batch.EMPTY;
+        return from < key.rowsEnd() ? view.read(from, Math.min(to, key.rowsEnd()), key.excludedStreams()) : Batch.EMPTY;
     }
 
     @Override

@@ -33,6 +33,7 @@ class InputBlockTest {
                 new PartitionId("events", "region"),
                 false,
                 BitSet.valueOf(new long[] {1}),
+                new BitSet(),
                 rowsEnd,
                 Timestamps.END,
                 0,

@@ -53,7 +53,7 @@ class LanePromotionTest {
         assertThat(scan.listCounts(2, true)).isEmpty();
         assertThat(scan.store
                         .getView()
-                        .readBacklog(200 * TICK, 300 * TICK)
+                        .readBacklog(200 * TICK, 300 * TICK, new BitSet())
                         .resultNow()
                         .get()
                         .rowCount())

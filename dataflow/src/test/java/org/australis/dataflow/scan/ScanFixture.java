@@ -167,6 +167,7 @@ final class ScanFixture implements FragmentOutput {
                 new PartitionId("events", "region"),
                 false,
                 streams,
+                new BitSet(),
                 Timestamps.END,
                 Timestamps.END,
                 0,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.TableEntry;
@@ -23,6 +24,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.StreamState;
+import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
@@ -160,20 +162,28 @@ public final class MemberView implements PartitionView {
     }
 
     @Override
-    public Batch read(long from, long to) {
+    public Batch read(long from, long to, BitSet excludedStreams) {
         requireRetained(from, to);
-        return readResults.getOrLoad(new Span(from, to), () -> store.readRows(from, to));
+        return excludedStreams.isEmpty()
+                ? readResults.getOrLoad(new Span(from, to), () -> store.readRows(from, to, excludedStreams))
+                : store.readRows(from, to, excludedStreams);
     }
 
     @Override
-    public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to) {
+    public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to, BitSet excludedStreams) {
         requireRetained(from, to);
-        return readRanges(store.findCommittedRanges(from, to, BACKLOG_READ_BYTES), from, to, List.of());
+        StreamColumns columns = store.getColumns();
+        return readRanges(
+                store.findCommittedRanges(from, to, BACKLOG_READ_BYTES),
+                entry -> entry.entry() instanceof LogEntry.Segment segment
+                        ? columns.excludeStreams(segment, entry.decodeRows().slice(from, to), excludedStreams)
+                        : Batch.EMPTY,
+                List.of());
     }
 
     /** The entries that overlap a span can be far larger than its rows, so each group of them is sliced before the next is read. */
     private CompletableFuture<Supplier<Batch>> readRanges(
-            List<EntryRange> ranges, long from, long to, List<Batch> earlierSlices) {
+            List<EntryRange> ranges, Function<EncodedEntry, Batch> decoder, List<Batch> earlierSlices) {
         int rangeCount = 0;
         long byteCount = 0;
         while (rangeCount < ranges.size() && byteCount < BACKLOG_READ_BYTES) {
@@ -186,9 +196,7 @@ public final class MemberView implements PartitionView {
                 .thenCompose(entries -> {
                     Supplier<List<Batch>> slicer = () -> Stream.concat(
                                     earlierSlices.stream(),
-                                    entries.stream()
-                                            .flatMap(List::stream)
-                                            .map(entry -> entry.decodeRows().slice(from, to)))
+                                    entries.stream().flatMap(List::stream).map(decoder))
                             .toList();
                     if (remainingRanges.isEmpty()) {
                         return CompletableFuture.<Supplier<Batch>>completedFuture(
@@ -196,7 +204,7 @@ public final class MemberView implements PartitionView {
                     }
                     return scheduler
                             .offloadInBackground(slicer)
-                            .thenCompose(slices -> readRanges(remainingRanges, from, to, slices));
+                            .thenCompose(slices -> readRanges(remainingRanges, decoder, slices));
                 });
     }
 

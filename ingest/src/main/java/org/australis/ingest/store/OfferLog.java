@@ -1,6 +1,7 @@
 package org.australis.ingest.store;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
@@ -64,11 +65,18 @@ final class OfferLog {
     }
 
     /** Adds the rows in {@code [from, to)} that {@code logged} does not cover to {@code result}. */
-    void readUnloggedRows(long from, long to, PartitionState logged, StreamColumns columns, List<Batch> result) {
+    void readUnloggedRows(
+            long from,
+            long to,
+            PartitionState logged,
+            StreamColumns columns,
+            BitSet excludedStreams,
+            List<Batch> result) {
         getLog().visitSegments(firstIndex, from, to, (index, segment) -> {
             for (StreamSpan part :
                     logged.findGaps(segment.streams(), Math.max(from, segment.from()), Math.min(to, segment.to()))) {
-                result.add(columns.selectRows(segment, rows.readRows(index), part));
+                result.add(columns.excludeStreams(
+                        segment, columns.selectRows(segment, rows.readRows(index), part), excludedStreams));
             }
             return true;
         });

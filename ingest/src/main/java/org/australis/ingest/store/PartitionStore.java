@@ -2,6 +2,7 @@ package org.australis.ingest.store;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -300,19 +301,20 @@ public final class PartitionStore {
         offers.getLog().close();
     }
 
-    Batch readRows(long from, long to) {
+    Batch readRows(long from, long to, BitSet excludedStreams) {
         List<Batch> batches = new ArrayList<>();
         log.visitSegments(0, from, to, (index, segment) -> {
-            Batch batch = rows.readRows(index);
+            Batch batch = getColumns().excludeStreams(segment, rows.readRows(index), excludedStreams);
             batches.add(from <= segment.firstRowTime() && segment.rowsEnd() <= to ? batch : batch.slice(from, to));
             return true;
         });
         if (!offers.isEmpty()) {
-            offers.readUnloggedRows(from, to, logged, getColumns(), batches);
+            offers.readUnloggedRows(from, to, logged, getColumns(), excludedStreams, batches);
         }
         bufferedOffers
                 .findOffers(from, to)
-                .forEach(offer -> batches.add(offer.rows().slice(from, to)));
+                .forEach(offer -> batches.add(getColumns()
+                        .excludeStreams(offer.segment(), offer.rows().slice(from, to), excludedStreams)));
         return Batch.concatenate(batches.reversed());
     }
 

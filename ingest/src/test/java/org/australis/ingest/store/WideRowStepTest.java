@@ -54,7 +54,7 @@ class WideRowStepTest {
         }
         store.commit(store.getLog().getLastIndex());
 
-        Supplier<Batch> decoder = world.await(store.getView().readBacklog(3, 4), 60 * Timestamps.SECOND);
+        Supplier<Batch> decoder = world.await(store.getView().readBacklog(3, 4, new BitSet()), 60 * Timestamps.SECOND);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         Batch rows = decoder.get();

@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionSpan;
@@ -17,7 +16,6 @@ import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.LostRecordHandler;
-import org.australis.engine.StreamMatcher;
 import org.australis.sql.statement.StartOption;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,14 +116,14 @@ public final class RecordRecomputer implements LostRecordHandler {
     private static @Nullable Span findRecomputableSpan(CatalogDraft draft, QueryEntry version, Span lostSpan) {
         long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft);
         if (version.isRepair()
+                || !hasKnownStreams(draft.getSnapshot(), version)
                 || (earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan()))) {
             return null;
         }
         long from = Math.max(
                 Math.max(lostSpan.from(), version.computeRecordStart()),
                 VersionPlanner.computeEarliestBoundary(version, version.plan(), earliestStart));
-        long to = Math.min(
-                Math.min(lostSpan.to(), version.span().to()), findUnreadInputStart(draft.getSnapshot(), version));
+        long to = Math.min(lostSpan.to(), version.span().to());
         if (from >= to) {
             return null;
         }
@@ -136,24 +134,11 @@ public final class RecordRecomputer implements LostRecordHandler {
         return repairSpans.findGaps(from, to).stream().findFirst().orElse(null);
     }
 
-    /** Returns the earliest start of a stream that a repair would read, but that was created after {@code version} had released its input. */
-    private static long findUnreadInputStart(CatalogSnapshot snapshot, QueryEntry version) {
+    /** Returns false if an earlier release has stopped {@code version}, and so has not stored which streams it read. */
+    private static boolean hasKnownStreams(CatalogSnapshot snapshot, QueryEntry version) {
         RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
-        if (recordEnd == null) {
-            return version.holdsInput(snapshot) ? Timestamps.END : Timestamps.BEGINNING;
-        }
-        long start = Timestamps.END;
-        for (int scan = 0; scan < version.scans().size(); scan++) {
-            List<TableEntry.Stream> streams = snapshot.get(
-                            TableEntry.KIND, version.plan().scans().get(scan).table())
-                    .streams();
-            StreamMatcher matcher = QueryStreams.compileMatcher(snapshot, version, scan);
-            start = streams.stream()
-                    .skip(recordEnd.streamCounts().get(scan))
-                    .filter(stream -> matcher.matches(stream.name(), stream.site()))
-                    .mapToLong(TableEntry.Stream::start)
-                    .reduce(start, Math::min);
-        }
-        return start;
+        return recordEnd == null
+                ? version.holdsInput(snapshot)
+                : !recordEnd.streamCounts().contains(0);
     }
 }
