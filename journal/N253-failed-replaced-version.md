@@ -7,5 +7,5 @@ Status: fixed
 - **Fix.** It also ends each failed earlier version, and fills the rest of its span by a [repair](K2-record-repair.md) with the new SQL. That repair is never deleted before
   its version, since the version's own plan would give other rows. If it fails too, it keeps its input, and can be resumed or continued in the same way.
 - **Rejected.** A new last version from the point of failure: it would replace stable rows of the later versions.
-- **Cost.** The span is stored twice. Readers wait at it while its repair has failed. A version that cannot tell how much it delivered can still only be resumed.
+- **Cost.** The span is stored twice. A version that cannot tell how much it delivered can still only be resumed, as documented: other SQL could change rows that were stable.
 - **Test.** `UnfinishedVersionTest.replacementContinuesAFailedEarlierVersion`.

@@ -62,6 +62,22 @@ class ContinuedVersionTest extends FailingQueryFixture {
     }
 
     @Test
+    void subscriberGetsTheFailureOfAContinuation() {
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + PAIRS);
+        sendSeconds(5);
+
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        RecordReader laterReader = script.subscribe("q", 20 * SECOND);
+        sendSeconds(20);
+
+        assertThat(reader.getFailure()).contains("memory quota");
+        assertThat(laterReader.getFailure()).isEmpty();
+        script.cluster.executeSql(REPLACEMENT);
+        script.commitSegment(2, LAGGING_FRONTIER_SECOND, 100);
+        assertThat(readCompleteRecord()).hasSize(BURST_ROW_COUNT + nextSecond - 20);
+    }
+
+    @Test
     void retentionOfALaterVersionWaitsForTheContinuation() {
         script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (retention = '20s') AS " + PAIRS);
         script.commitSegment(2, LAGGING_FRONTIER_SECOND, 1000);

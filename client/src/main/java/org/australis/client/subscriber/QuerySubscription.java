@@ -189,6 +189,20 @@ public final class QuerySubscription {
             receiver.setReplicas(listener.selectReplicas(description.outputNodes()));
         }
         poll();
+        checkFailedSpans(described);
+    }
+
+    /** Fails if all stable output before a failed span has been delivered. A statement can end the failure, so {@code described} must be new. */
+    private void checkFailedSpans(AdminMethods.QueryVersions described) {
+        if (sequencer == null || feed == null || sequencer.getStableFrontier() < feed.getStableFrontier()) {
+            return;
+        }
+        long frontier = feed.getStableFrontier();
+        for (AdminMethods.FailedSpan span : described.failedSpans()) {
+            if (span.from() <= frontier && frontier < span.to()) {
+                fail(new AustralisException(AustralisException.Code.CONFLICT, span.reason()));
+            }
+        }
     }
 
     /** Discards the output that versions after {@code knownId} replace. Earlier tentative rows stay, since the replicas may now lack their input. */

@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,9 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
@@ -211,6 +215,7 @@ public final class AdminService {
                                 .map(version -> describeVersion(version, versions, version.computeRecordStart()))
                                 .toList(),
                         listRecomputationIds(versions.entries()),
+                        versions.failedSpans(),
                         !catalog.isSynchronizedSince(requestNanos)));
     }
 
@@ -223,7 +228,24 @@ public final class AdminService {
                 .toList();
     }
 
-    private record StoredVersions(List<QueryEntry> entries, QueryIdentityEntry identity) {}
+    /** Subscribers have no session with the replicas of a continuation, so they get its failure from the catalog. */
+    private static List<AdminMethods.FailedSpan> listFailedSpans(CatalogSnapshot snapshot, QueryEntry query) {
+        List<AdminMethods.FailedSpan> spans = new ArrayList<>();
+        for (QueryEntry producer : query.listProducers(snapshot)) {
+            QueryFailures failures = QueryFailures.read(snapshot, producer);
+            FailureEntry failure = failures.findQueryFailure();
+            if (producer.isRepair() && failure != null) {
+                spans.add(new AdminMethods.FailedSpan(
+                        Math.max(producer.computeRecordStart(), failures.findFailedFrontier()),
+                        producer.span().to(),
+                        failure.reason()));
+            }
+        }
+        return spans;
+    }
+
+    private record StoredVersions(
+            List<QueryEntry> entries, QueryIdentityEntry identity, List<AdminMethods.FailedSpan> failedSpans) {}
 
     private CompletableFuture<StoredVersions> readVersions(NameRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
@@ -233,7 +255,9 @@ public final class AdminService {
                 throw AustralisException.invalid("'" + name + "' is a replaced version; use the name before the '@'");
             }
             return new StoredVersions(
-                    query.listVersions(snapshot), QueryIdentityEntry.resolveIdentity(snapshot, query));
+                    query.listVersions(snapshot),
+                    QueryIdentityEntry.resolveIdentity(snapshot, query),
+                    listFailedSpans(snapshot, query));
         });
     }
 

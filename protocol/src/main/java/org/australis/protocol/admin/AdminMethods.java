@@ -61,13 +61,20 @@ public final class AdminMethods {
     /** {@code catalogAvailable} is whether the node is in contact with a catalog leader. */
     public record PingResponse(boolean catalogAvailable) {}
 
+    /** A span that the record lacks because the continuation of a failed version has failed too. */
+    public record FailedSpan(long from, long to, String reason) {}
+
     /**
      * The versions of a query, oldest first. Each produces the record from its start to that of the next.
      *
      * @param recomputationIds the versions that have the plan of their predecessor, and so the same output
      * @param mayBeStale whether the answering node could not confirm its copy of the catalog with the leader
      */
-    public record QueryVersions(List<QueryDescription> versions, List<Long> recomputationIds, boolean mayBeStale) {
+    public record QueryVersions(
+            List<QueryDescription> versions,
+            List<Long> recomputationIds,
+            List<FailedSpan> failedSpans,
+            boolean mayBeStale) {
         /** Returns whether retention has deleted the first version. */
         public boolean hasExpiredVersion() {
             return versions.getFirst().id() != versions.getFirst().firstId();
