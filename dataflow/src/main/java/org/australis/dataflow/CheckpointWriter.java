@@ -48,6 +48,7 @@ final class CheckpointWriter {
         retentionHorizon = new RetentionHorizon(
                 endpoint.environment().clock(), query.getEntry().retentionNanos());
         this.savedCursor = savedCursor;
+        consumerCheckpoints.recordLocalCheckpoint(store.getFragmentId(), savedCursor);
         dueNanos = endpoint.monotonicNanos() + endpoint.environment().random().nextLong(PERIOD_NANOS);
     }
 
@@ -123,6 +124,7 @@ final class CheckpointWriter {
                 _ -> {
                     isSaving = false;
                     savedCursor = cursor;
+                    consumerCheckpoints.recordLocalCheckpoint(store.getFragmentId(), cursor);
                     dueNanos = endpoint.monotonicNanos() + PERIOD_NANOS;
                     savedListener.accept(cursor);
                 },

@@ -1,6 +1,7 @@
 package org.australis.dataflow;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.function.BinaryOperator;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
 
 /** The durable checkpoints that consumer replicas have reported. Input below all of them may be trimmed. */
 final class ConsumerCheckpoints {
@@ -22,6 +24,17 @@ final class ConsumerCheckpoints {
             Comparator.comparingLong(Report::epoch).thenComparingLong(Report::time);
 
     private final Map<Replica, Report> reportsByReplica = new LinkedHashMap<>();
+    private final Map<FragmentId, Long> localCheckpoints = new HashMap<>();
+
+    void recordLocalCheckpoint(FragmentId id, long time) {
+        localCheckpoints.put(id, time);
+    }
+
+    /** Returns the durable checkpoint of this node's replica. */
+    @Nullable
+    Long findLocalCheckpoint(FragmentId id) {
+        return localCheckpoints.get(id);
+    }
 
     /** Merges a report that another node has passed on, and which may be outdated. */
     void record(Report report) {
@@ -41,6 +54,7 @@ final class ConsumerCheckpoints {
     }
 
     void retainQueries(Set<Long> queryIds) {
+        localCheckpoints.keySet().removeIf(id -> !queryIds.contains(id.queryId()));
         reportsByReplica
                 .keySet()
                 .removeIf(replica -> !queryIds.contains(replica.fragment().queryId()));
@@ -48,13 +62,13 @@ final class ConsumerCheckpoints {
 
     /**
      * Returns the oldest checkpoint of a fragment's replicas. One that has not reported needs everything. One that has
-     * failed needs nothing while it can copy a running peer.
+     * failed counts too, since its peers may be lost.
      */
     long findOldest(DeployedQuery query, int stage, int partition) {
         FragmentId fragment = new FragmentId(query.getEntry().id(), stage, partition);
         long oldest = Timestamps.END;
-        List<String> runningReplicas = query.getFailures().listRunningReplicas(stage, partition);
-        for (String node : runningReplicas.isEmpty() ? query.getReplicas(stage, partition) : runningReplicas) {
+
+        for (String node : query.getReplicas(stage, partition)) {
             Report report = reportsByReplica.get(new Replica(fragment, node));
             oldest = Math.min(
                     oldest,

@@ -99,7 +99,9 @@ public final class FragmentHost {
         firstRuns.synchronizeCatalog(scheduler, catalog);
         scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
 
+        FailedReplicaReporter failedReplicas = new FailedReplicaReporter(endpoint, consumerCheckpoints);
         scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
+            failedReplicas.sendReports(replicas.keySet(), queries, catalog.getSnapshot());
             replicas.values().forEach(StageReplica::repeatCheckpointReport);
             ingestFloors.shareReports();
             ingestFloors.updateFloors(queries);

@@ -29,6 +29,7 @@ final class ReplicaStore {
     /** A store and the checkpoint found in it, which is null if there is no intact one. */
     record Recovered(ReplicaStore store, @Nullable Checkpoint checkpoint) {}
 
+    private final FragmentId id;
     private final List<Feed> outputs = new ArrayList<>();
     private final SnapshotFile checkpointFile;
     private final SnapshotFile outputEndFile;
@@ -38,6 +39,7 @@ final class ReplicaStore {
     private boolean closed;
 
     private ReplicaStore(Storage storage, FragmentId id) {
+        this.id = id;
         this.storage = storage;
         checkpointFile = new SnapshotFile(storage, id.toDirectory() + "/checkpoint", FORMAT);
         outputEndPath = id.toDirectory() + "/stopped-output";
@@ -74,6 +76,10 @@ final class ReplicaStore {
     @Nullable
     Checkpoint readCheckpoint() {
         return readCheckpoint(checkpointFile);
+    }
+
+    FragmentId getFragmentId() {
+        return id;
     }
 
     List<Feed> getOutputs() {
