@@ -19,6 +19,7 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedNetwork;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Aims faults at the holders of one ingest partition while its new members copy the history. It erases copies repeatedly, but only
@@ -67,10 +68,13 @@ final class HistoryCopyFaults {
             PartitionEntry entry = getEntry(id);
             List<String> completeHolders = listCompleteHolders(entry);
             context.logEvent(entry + "; complete: " + completeHolders);
+            if (completeHolders.size() > 1 && context.random().nextInt(4) > 0) {
+                eraseRedundantCopies(entry);
+                entry = getEntry(id);
+            }
             endTime = Math.max(endTime, startFaults(entry));
             // The next faults follow a finished copy at once.
-            long deadline = world.getTime()
-                    + context.random().nextLong((completeHolders.size() > 1 ? 5 : 15) * Timestamps.SECOND);
+            long deadline = world.getTime() + context.random().nextLong(10 * Timestamps.SECOND);
             completeHolders = listCompleteHolders(entry);
             while (world.getTime() < deadline && completeHolders.containsAll(listCompleteHolders(getEntry(id)))) {
                 world.runFor(100 * Timestamps.MILLISECOND);
@@ -89,29 +93,68 @@ final class HistoryCopyFaults {
         context.waitUntil(() -> unfinished.get().isEmpty(), () -> "a history copy did not finish: " + unfinished.get());
     }
 
-    /** Mostly leaves one complete copy, and disturbs its holder and those who need it. Returns when the last fault ends. */
+    /** Leaves one complete copy, and waits until the other members have begun to copy it. */
+    private void eraseRedundantCopies(PartitionEntry entry) {
+        List<String> holders = new ArrayList<>(listCompleteHolders(entry));
+        Collections.shuffle(holders, context.random());
+        for (String name : holders) {
+            if (hasOtherCompleteMember(entry, name)) {
+                eraseCopy(entry, world.getProcess(name));
+            }
+        }
+
+        long deadline = world.getTime() + 15 * Timestamps.SECOND;
+        while (world.getTime() < deadline
+                && countMembersWithGaps(getEntry(entry.id())) < entry.members().size() - 1) {
+            world.runFor(100 * Timestamps.MILLISECOND);
+        }
+    }
+
+    private long countMembersWithGaps(PartitionEntry entry) {
+        return entry.members().stream()
+                .map(name -> findRunningMember(entry, name))
+                .filter(member ->
+                        member != null && !member.getStore().getLog().getGaps().isEmpty())
+                .count();
+    }
+
+    private @Nullable Member findRunningMember(PartitionEntry entry, String name) {
+        return world.getProcess(name).isRunning()
+                ? context.cluster().getNode(name).getIngestService().findMember(entry.id())
+                : null;
+    }
+
+    /** Disturbs the holders of complete copies, and those who need them. Returns when the last fault ends. */
     private long startFaults(PartitionEntry entry) {
         List<String> holders = new ArrayList<>(entry.listHolders());
         Collections.shuffle(holders, context.random());
         long endTime = 0;
+        // While the history is unavailable, one member stops asking for it, so that the others get it first.
+        boolean delaysMember = listCompleteHolders(entry).stream()
+                        .allMatch(name -> world.getProcess(name).isPaused())
+                && entry.members().stream()
+                        .noneMatch(name -> world.getProcess(name).getDisk().isLimited());
         for (String name : holders) {
             SimulatedProcess node = world.getProcess(name);
             boolean isComplete = listCompleteHolders(entry).contains(name);
-            if (isComplete
-                    && hasOtherCompleteMember(entry, name)
-                    && context.random().nextInt(4) > 0) {
-                eraseCopy(entry, node);
-            } else if (context.random().nextInt(isComplete || entry.members().contains(name) ? 3 : 8) == 0) {
-                Action action = !isComplete && context.random().nextBoolean()
-                        ? Action.LOW_DISK_SPACE
-                        : context.drawElement(List.of(Action.values()));
-                long durationNanos =
-                        context.random().nextLong((action == Action.LOW_DISK_SPACE ? 50 : 25) * Timestamps.SECOND);
-                endTime = Math.max(
-                        endTime, context.scheduleRepair(action.name(), startFault(action, entry, node), durationNanos));
+            if (delaysMember
+                    && !isComplete
+                    && node.isRunning()
+                    && entry.members().contains(name)) {
+                delaysMember = false;
+                endTime = Math.max(endTime, scheduleFault(Action.LOW_DISK_SPACE, entry, node));
+            } else if (context.random().nextInt(isComplete ? 2 : 8) == 0) {
+                endTime = Math.max(endTime, scheduleFault(context.drawElement(List.of(Action.values())), entry, node));
             }
         }
         return endTime;
+    }
+
+    /** Returns when the fault ends. */
+    private long scheduleFault(Action action, PartitionEntry entry, SimulatedProcess node) {
+        long durationNanos = context.random().nextLong(25 * Timestamps.SECOND)
+                + (action == Action.LOW_DISK_SPACE ? 25 * Timestamps.SECOND : 0);
+        return context.scheduleRepair(action.name(), startFault(action, entry, node), durationNanos);
     }
 
     private boolean hasOtherCompleteMember(PartitionEntry entry, String node) {
@@ -168,8 +211,8 @@ final class HistoryCopyFaults {
     private List<String> listCompleteHolders(PartitionEntry entry) {
         Map<String, EntryLog> logsByNode = new TreeMap<>();
         for (String name : entry.listHolders()) {
-            Member member = context.cluster().getNode(name).getIngestService().findMember(entry.id());
-            if (member != null && world.getProcess(name).isRunning()) {
+            Member member = findRunningMember(entry, name);
+            if (member != null) {
                 if (member.isHistoryComplete()) {
                     logsByNode.put(name, member.getStore().getLog());
                 }
