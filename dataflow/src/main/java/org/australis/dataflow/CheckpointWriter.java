@@ -143,7 +143,7 @@ final class CheckpointWriter {
     }
 
     private long findRetentionStart(Feed record, long cursor) {
-        return cursor == Timestamps.END || query.hasUnfinishedPredecessor()
+        return cursor == Timestamps.END || query.hasUnfinishedPredecessor() || query.hasUnfinishedContinuation()
                 ? Timestamps.BEGINNING
                 : retentionHorizon.advanceHorizon(
                         cursor,

@@ -46,6 +46,28 @@ class UnfinishedVersionTest extends FailingQueryFixture {
     }
 
     @Test
+    void retentionOfARestartedVersionWaitsForItsContinuation() {
+        script.createStream(READINGS, 2);
+        script.cluster.executeSql("CREATE QUERY q WITH (retention = '20s') AS " + PAIRS);
+        script.commitSegment(2, 0, 3);
+        sendBurst();
+        sendSeconds(60);
+        script.cluster.executeSql(REPLACEMENT);
+        script.commitSegment(2, 3, 10);
+        script.world.runFor(5 * SECOND);
+        assertThat(listStates()).contains("failed");
+        script.cluster.executeSql(REPLACEMENT);
+        script.world.runFor(15 * SECOND);
+
+        script.restartNodes();
+        script.world.runFor(90 * SECOND);
+
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(10 * SECOND);
+        assertThat(reader.getStableRows()).hasSize(9 + BURST_ROW_COUNT);
+    }
+
+    @Test
     void droppedTemporalJoinReadsNoLaterStream() {
         script.cluster.executeSql("""
                 CREATE TABLE catalogue (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL PRIMARY KEY, amount DOUBLE)

@@ -112,6 +112,12 @@ public final class DeployedQuery {
                 .anyMatch(version -> version.id() != entry.id() && version.holdsInput(catalog.getSnapshot()));
     }
 
+    /** Returns whether other SQL still fills the record, so that the end of the log is no measure of its age. */
+    public boolean hasUnfinishedContinuation() {
+        return entry.dropped()
+                && !entry.listUnfinishedContinuations(catalog.getSnapshot()).isEmpty();
+    }
+
     /** Returns whether the version failed in its drain, before the time up to which it may have delivered output. */
     public boolean hasIncompleteDrain() {
         RecordEndEntry recordEnd = RecordEndEntry.find(catalog.getSnapshot(), entry);
