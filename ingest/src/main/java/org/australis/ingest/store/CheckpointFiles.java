@@ -66,6 +66,11 @@ final class CheckpointFiles {
         return index;
     }
 
+    /** Returns the index after which opening the copy verifies and replays the log. */
+    long getRecoveryIndex() {
+        return Math.max(index, fallbackIndex);
+    }
+
     /** Returns the index up to which neither file needs the log. */
     long getTrimmableIndex() {
         return Math.min(index, fallbackIndex);

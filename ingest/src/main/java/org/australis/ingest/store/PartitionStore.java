@@ -278,7 +278,7 @@ public final class PartitionStore {
      */
     public boolean hasDamagedTail() {
         return pendingFlushCount == 0
-                && (log.hasDamagedTail(checkpoints.getIndex())
+                && (log.hasDamagedTail(checkpoints.getRecoveryIndex())
                         || offers.getLog().hasDamagedTail(0));
     }
 
