@@ -37,7 +37,7 @@ final class OutputRepairer {
     private static final long MAX_BUFFERED_BYTES = 1 << 20;
 
     /** A peer, or a replica of a {@link QueryEntry#isRepair repair}. */
-    private record Source(long queryId, String node, int output) {}
+    private record Source(long queryId, int stage, String node, int output) {}
 
     private record Candidate(Source source, Span span) {}
 
@@ -125,15 +125,15 @@ final class OutputRepairer {
 
     private List<Candidate> listPeerCandidates(int output, Span damage) {
         return peerSupplier.get().stream()
-                .flatMap(peer -> listCandidates(new Source(id.queryId(), peer, output), damage).stream())
+                .flatMap(peer -> listCandidates(new Source(id.queryId(), id.stage(), peer, output), damage).stream())
                 .toList();
     }
 
     /** Returns the first part of {@code damage} if every peer lacks it; otherwise null. */
     private @Nullable Span findRefusedPrefix(int output, Span damage) {
         long end = peerSupplier.get().stream()
-                .mapToLong(peer ->
-                        getRefusedSpans(new Source(id.queryId(), peer, output)).findContiguousEnd(damage.from()))
+                .mapToLong(peer -> getRefusedSpans(new Source(id.queryId(), id.stage(), peer, output))
+                        .findContiguousEnd(damage.from()))
                 .reduce(damage.to(), Math::min);
         return end > damage.from() ? new Span(damage.from(), end) : null;
     }
@@ -192,8 +192,8 @@ final class OutputRepairer {
             long to = Math.min(damage.to(), repair.span().to());
             if (from < to) {
                 repair.listOutputNodes()
-                        .forEach(node -> candidates.addAll(
-                                listCandidates(new Source(repair.id(), node, 0), new Span(from, to))));
+                        .forEach(node -> candidates.addAll(listCandidates(
+                                new Source(repair.id(), repair.stages().size() - 1, node, 0), new Span(from, to))));
             }
         }
         return candidates;
@@ -228,7 +228,7 @@ final class OutputRepairer {
 
         @Override
         public void onOpen(Session opened) {
-            FeedId feed = new FeedId.Stage(source.queryId(), id.stage(), id.partition(), source.output());
+            FeedId feed = new FeedId.Stage(source.queryId(), source.stage(), id.partition(), source.output());
             opened.send(new FeedRequest.Fetch(feed, span.from(), span.to())::write);
         }
 
