@@ -14,3 +14,4 @@ and is never inferred from absence. A copy is also never deleted for an entry th
 changed.
 
 **Test.** `HistoryLossTest.copyThatCannotBeOpenedDoesNotCountAsAbsent`.
+`soak --lifecycle` finds the planted bug `unopened-copy-counts-as-absent`.

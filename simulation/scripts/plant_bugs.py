@@ -25,13 +25,17 @@ def find_source(root, name):
     return path
 
 
-def plant_bug(root, bug):
-    """Returns the text of the bug's file after its substitution. White space is ignored in the match."""
-    pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", bug["old"])))
-    text, match_count = re.subn(pattern, lambda _: bug["new"], find_source(root, bug["file"]).read_text())
-    if match_count != 1:
-        sys.exit(f"{bug['file']} has {match_count} matches of {bug['old']!r}; expected 1")
-    return text
+def plant_bug(root: Path, bug: dict) -> dict[str, str]:
+    """Returns the text of each of the bug's files after its substitutions. White space is ignored in a match."""
+    texts: dict[str, str] = {}
+    for edit in bug.get("edits", [bug]):
+        name = edit["file"]
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", edit["old"])))
+        parts = re.split(pattern, texts.get(name) or find_source(root, name).read_text())
+        if len(parts) != 2:
+            sys.exit(f"{name} has {len(parts) - 1} matches of {edit['old']!r}; expected 1")
+        texts[name] = edit["new"].join(parts)
+    return texts
 
 
 def build_copy(root):
@@ -70,11 +74,12 @@ def run_test(root, class_path, bug):
 
 
 def run_with_bug(root, class_path, bug):
-    """Compiles the bug's file into a directory that shadows the build, and returns the failure of its test, or None."""
+    """Compiles the bug's files into a directory that shadows the build, and returns the failure of its test, or None."""
     with tempfile.TemporaryDirectory() as directory:
-        source = Path(directory, Path(bug["file"]).name + ".java")
-        source.write_text(plant_bug(root, bug))
-        subprocess.run([Path(os.environ["JAVA_HOME"], "bin/javac"), "-proc:none", "-cp", class_path, "-d", directory, source], check=True)
+        for name, text in plant_bug(root, bug).items():
+            Path(directory, Path(name).name + ".java").write_text(text)
+        sources = Path(directory).glob("*.java")
+        subprocess.run([Path(os.environ["JAVA_HOME"], "bin/javac"), "-proc:none", "-cp", class_path, "-d", directory, *sources], check=True)
         return run_test(root, directory + os.pathsep + class_path, bug)
 
 
