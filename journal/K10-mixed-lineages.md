@@ -29,8 +29,8 @@ prefix and an older tentative suffix, or a gap.
 ## Costs
 
 - Rows that would mix lineages are withheld. In `MixedLineageTest` a five-stage chain with a 60 s frame resumed 3.0 s after a split moved.
-- If no reachable replica has a continuous history, as after all replicas of one partition were unreachable, a stage has no tentative rows for its
-  lookback or until the correction. That is an hour for `transient_alert`. The event names the fragment as absent. This is the open bug [N202](N202-withheld-tentative-rows.md).
+- If no reachable replica has a continuous history, as after all replicas of one partition were unreachable, a stage has no tentative rows until its
+  chain is reset. The event names the fragment as absent. This is the open bug [N202](N202-withheld-tentative-rows.md).
 - Of the 48 seeds none has an untrue row now, but 5 miss a time bound. The late rows that were examined were up to 1.8 s late. No seed had reported a late row before.
 - A consumer spools the tentative output of every replica of such a producer. A segment's message has 9 more bytes, and 16 for each change of its hash.
 

@@ -7,7 +7,10 @@ Status: open
 - **At 0cb84067.** One run of `bench skywatch --scenario storm --nodes-per-region 3 --warmup 30s --fault-duration 60s --seed 511873` on an idle machine had
   247,928 late and 46,901 inexact rows, the worst after 69 s, and a correction of 71 s. It had no untrue row. In three alternating runs of that command,
   88041cef used 3,858, 3,862 and 3,971 CPU-seconds, and cc10a336 used 4,621 (on a contended host), 3,540 and 3,473.
-- **Cause.** Not established. In the simulation, where backlog gets only spare CPU, the latency stayed within the bound at 70 and 90% load. Rows are late there
-  only if the correction also slows the live work, as threads that share cores do. The test assumes that.
-- **Fix.** Not attempted.
+- **Now.** After the fixes of [N230](N230-slower-storm-correction.md), three storms had 145, 596 and 155 late rows, nearly all due within 6 s of healing.
+- **Cause.** In those seconds the event loops of some ingest members are saturated by reconnections, spare scans, backlog and garbage collections, and get
+  about half a core each. Their scans are seconds late. Input that has missed a deadline is not revised while its consumer is busy, and becomes backlog after
+  three deadlines. Its rows then wait for the stable lane, as do those before a [reset](N202-withheld-tentative-rows.md). So the worst latency is nearly the correction time.
+  Lanes seldom skipped, and none was discarded for its cost.
+- **Attempts.** See N230. Not tried: revising expired changes ahead of the stable lane, which would make such rows less late, but not timely.
 - **Test.** `OverloadLatenessTest.liveOutputMeetsItsBoundDuringACorrection`, which is expected to fail.

@@ -2,9 +2,15 @@
 
 Status: open
 
-- **Found** in the recorded costs of the fix of K10.
-- **Symptom.** If no reachable replica of a producer has a continuous history, a later stage emits no tentative rows for its whole lookback,
-  or until a revision or the correction. That exceeds `max_delay`, also for keys whose input is reachable. Stable rows are not affected.
+- **Found** in the recorded costs of the fix of K10, and on real processes as part of [N230](N230-slower-storm-correction.md).
+- **Symptom.** If no reachable replica of a producer had a continuous history, a later stage emitted no tentative rows for its whole lookback,
+  or until the correction. Stable rows are not affected.
 - **Cause.** A lane that reads two [lineages](../docs/architecture.md#lineages), or the edge of a gap, withholds all rows for one lookback, because some could be true for no input.
-- **Attempts.** None, for lack of time. The fix of K10 stays, because the wrong rows that it prevents are worse.
-- **Test.** `MixedLineageTest.longFrameContinuesWhileOneProducerPartitionIsUnreachable`, expected to fail. It has not been reproduced on real processes.
+  During a correction no revision can repair that, since the producer's stable prefix advances and no longer continues into its tentative output.
+- **Partial fix.** The stage asks for a `LineageReset`: the whole chain continues from empty state at one result time, so its rows are true for the input from then on.
+  A tentative segment has one more byte, and consumers have one more request.
+- **What remains.** While input is absent, the reset comes after three deadlines, and rows are late until then. Rows before the reset wait for the correction.
+  Rows after it lack all earlier input, also reachable input. A lookback of under three deadlines gets no reset.
+- **Rejected.** An immediate reset would lose the history for a whole outage, where a revision supplies exact rows after about 3 s.
+- **Tests.** In `MixedLineageTest`, `longFrameContinuesWhileOneProducerPartitionIsUnreachable` passes, and
+  `longFrameMeetsItsBoundWhenOneProducerPartitionBecomesUnreachable` is expected to fail.

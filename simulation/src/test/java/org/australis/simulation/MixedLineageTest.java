@@ -72,10 +72,14 @@ class MixedLineageTest {
 
     @Test
     void longFrameResumesAfterAStormBeforeTheCorrectionEnds() {
-        QuerySpec query = QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'scattered'");
+        QuerySpec query = QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'staged'");
         SimulatedWorld world = new SimulatedWorld(1);
         world.setCapacities(new Capacities(16, 4 << 20, 64 << 10, 32 << 20, 96 << 20, 1L << 30));
         Simulation simulation = new Simulation(world, new Topology(4, 2, 1), List.of(query));
+        // The stages are already tentative when the storm begins.
+        simulation.getSource(1).setSilent(true);
+        simulation.runFor(5 * SECOND);
+        simulation.getSource(1).setSilent(false);
         List.of("r1", "r2", "r3").forEach(simulation.getNetwork()::isolate);
         simulation.runFor(20 * SECOND);
         world.listProcesses().forEach(process -> process.setWorkerSlowdown(400));
