@@ -176,9 +176,9 @@ final class OutputRepairer {
         }
     }
 
-    /** A repair is deleted when a peer has copied it, and that peer's refusal is then outdated. */
+    /** A repair is deleted when a replica has copied it, and that replica's refusal is then outdated. */
     private void expireRefusals() {
-        List<Long> currentIds = listRepairs().stream().map(QueryEntry::id).toList();
+        List<Long> currentIds = isRecord() ? query.listTransitiveRepairIds() : List.of();
         if (!currentIds.containsAll(repairIds)) {
             refusedSpans.clear();
         }
@@ -238,7 +238,9 @@ final class OutputRepairer {
             switch (FeedMessage.read(reader)) {
                 case FeedMessage.Data data
                 when data.segment().isStable() && data.segment().from() == position -> addSegment(data.segment());
-                case FeedMessage.Damaged damaged -> recordRefusal(damaged.end());
+                // A continuation may still recompute its own damaged span.
+                case FeedMessage.Damaged damaged
+                when source.queryId() == id.queryId() || damaged.isLost() -> recordRefusal(damaged.end());
                 case FeedMessage.Trimmed trimmed -> recordRefusal(trimmed.retainedFrom());
                 default -> finish();
             }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -160,6 +161,14 @@ public final class DeployedQuery {
 
     public List<QueryEntry> listRepairs() {
         return entry.listRepairs(catalog.getSnapshot());
+    }
+
+    /** Returns the ids of {@link #listRepairs}, and those of the repairs of each continuation among them. */
+    public List<Long> listTransitiveRepairIds() {
+        return listRepairs().stream()
+                .flatMap(repair -> Stream.concat(Stream.of(repair), repair.listRepairs(catalog.getSnapshot()).stream()))
+                .map(QueryEntry::id)
+                .toList();
     }
 
     /** Returns whether other SQL continues this failed version at or before {@code time}, so that no peer has computed later output. */

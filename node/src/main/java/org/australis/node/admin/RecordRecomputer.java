@@ -115,7 +115,7 @@ public final class RecordRecomputer implements LostRecordHandler {
     /** Returns the first part of {@code lostSpan} that is in the record, has no repair yet and can be computed exactly. */
     private static @Nullable Span findRecomputableSpan(CatalogDraft draft, QueryEntry version, Span lostSpan) {
         long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft);
-        if (version.isRepair()
+        if ((version.isRepair() && !version.continuesFailedVersion())
                 || !hasKnownStreams(draft.getSnapshot(), version)
                 || (earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan()))) {
             return null;

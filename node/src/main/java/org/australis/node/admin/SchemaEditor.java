@@ -89,17 +89,23 @@ final class SchemaEditor {
                         RecordEndEntry.KIND, RecordEndEntry.formatName(version), recordEnd.withEnd(recordEnd.maxEnd()));
                 failureCount++;
             }
-            // A repair that has failed stays, so that it is not repeated.
-            for (QueryEntry repair : version.listRepairs(draft.getSnapshot())) {
-                if (repair.continuesFailedVersion()) {
-                    failureCount += draft.deleteFailures(repair);
-                } else if (repair.dropped()) {
-                    VersionEntries.deleteVersion(draft.getSnapshot(), repair, draft::deleteEntry);
-                    failureCount++;
-                }
-            }
+            failureCount += resumeRepairs(version);
         }
         return failureCount == 0 ? "query " + name + " has no failed replica" : "resumed query " + name;
+    }
+
+    /** Returns the number of failures that it has cleared. Until then a failed repair stays, so that it is not repeated. */
+    private int resumeRepairs(QueryEntry version) {
+        int failureCount = 0;
+        for (QueryEntry repair : version.listRepairs(draft.getSnapshot())) {
+            if (repair.continuesFailedVersion()) {
+                failureCount += draft.deleteFailures(repair) + resumeRepairs(repair);
+            } else if (repair.dropped()) {
+                VersionEntries.deleteVersion(draft.getSnapshot(), repair, draft::deleteEntry);
+                failureCount++;
+            }
+        }
+        return failureCount;
     }
 
     private String dropQuery(Statement.DropQuery drop) {
