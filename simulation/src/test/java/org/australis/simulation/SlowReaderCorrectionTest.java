@@ -42,6 +42,23 @@ class SlowReaderCorrectionTest {
         assertFreshCorrection(4 * SECOND);
     }
 
+    @Test
+    void stableBacklogOfAPausedReaderIsNotDeliveredAsTentative() {
+        SlowReader reader = startOutage(30, 16 * inputRowsPerSecond, 0);
+        script.world.runFor(3 * SECOND);
+        reader.subscription.pause();
+        for (int second = 30; second < 260; second++) {
+            if (second == 230) {
+                reader.subscription.resume();
+            }
+            script.commitSegment(2, second == 30 ? 1 : second, second + 1);
+            sendSecond(second);
+        }
+
+        assertThat(reader.tentativeRowCount).isLessThan(40 * inputRowsPerSecond);
+        assertThat(reader.stableFrontier).isEqualTo(260 * SECOND);
+    }
+
     private SlowReader startOutage(int outageSeconds, int readRowsPerSecond, long bufferNanos) {
         script.cluster.executeSql("CREATE QUERY q WITH (max_delay = '3s') AS SELECT amount FROM readings");
         SlowReader reader = new SlowReader(script.cluster.createClient("reader", "r1"), readRowsPerSecond, bufferNanos);
@@ -82,6 +99,7 @@ class SlowReaderCorrectionTest {
         private long idleNanos = Long.MIN_VALUE;
         private long deliveredEnd;
         private long stableFrontier;
+        private int tentativeRowCount;
 
         SlowReader(Endpoint endpoint, int rowsPerSecond, long bufferNanos) {
             this.rowsPerSecond = rowsPerSecond;
@@ -96,6 +114,7 @@ class SlowReaderCorrectionTest {
                 stableFrontier = stable.to();
                 processRows(stable.to(), stable.rows().rowCount());
             } else if (event instanceof QueryEvent.Tentative tentative) {
+                tentativeRowCount += tentative.rows().rowCount();
                 processRows(tentative.to(), tentative.rows().rowCount());
             }
         }

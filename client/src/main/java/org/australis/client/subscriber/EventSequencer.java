@@ -93,6 +93,8 @@ final class EventSequencer {
     }
 
     void recordSegment(Segment segment, List<Span> changedSpans, long originNanos) {
+        // After a pause, the earlier origins must expire first, or the span between them and this one counts as live.
+        timeline.advanceClock(clock.monotonicNanos());
         timeline.record(segment.from(), segment.to(), originNanos);
         if (pendingSpans.isEmpty()) {
             lastProgressNanos = clock.monotonicNanos();
@@ -148,15 +150,23 @@ final class EventSequencer {
         return false;
     }
 
-    /** Returns the newest undelivered span that is stable, if it would wait for more than one step of a correction. */
+    /**
+     * Returns the newest undelivered span that is stable and has a recent origin, if it would wait for more than one step of a
+     * correction. Nothing overtakes a backlog that replaces no tentative rows, since the reader's tentative rows would only grow.
+     */
     private @Nullable Span findLiveSpanBehindCorrection() {
-        if (deliveredSpans.isEmpty() || feed.getStableFrontier() == Timestamps.END) {
+        if (feed.getStableFrontier() == Timestamps.END
+                || !deliveredSpans.contains(stableFrontier, stableFrontier + 1)) {
             return null;
         }
         List<Span> gaps = deliveredSpans.findGaps(stableFrontier, feed.getStableFrontier());
-        long start = gaps.isEmpty() ? stableFrontier : gaps.getLast().from();
-        return start > stableFrontier && feed.findStepEnd(stableFrontier, start, stepRowCount) < start
-                ? gaps.getLast()
+        if (gaps.isEmpty()) {
+            return null;
+        }
+        long start = Math.max(gaps.getLast().from(), timeline.getLiveFrom());
+        long end = gaps.getLast().to();
+        return start < end && feed.findStepEnd(stableFrontier, start, stepRowCount) < start
+                ? new Span(start, end)
                 : null;
     }
 
