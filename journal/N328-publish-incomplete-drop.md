@@ -1,4 +1,4 @@
-# N328: `publish` exited with 0 after the drop of a failed query
+# N328: `publish` exited with 0 although a dropped query lacked the end of its record
 
 Status: fixed
 
@@ -7,5 +7,7 @@ Found by a model that read the code. It was not reproduced on a cluster.
 **Cause.** Any error that ended with "was dropped" counted as the end of the output, including that for an incomplete record.
 
 **Fix.** Only "query NAME was dropped" does.
+
+A query that failed before `DROP QUERY` gives 0 too, as the readers tester, a model, saw. The drop ends its record at the failure, and that record has every row that was delivered.
 
 **Test.** `KafkaPublisherTest`.

@@ -15,6 +15,7 @@ import org.australis.dataflow.deployment.FeedProvider;
 import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.exchange.BacklogSender;
 import org.australis.dataflow.exchange.FeedCursor;
+import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.LineageReset;
@@ -581,8 +582,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             finishComputing();
         }
         // A consumer that gets the reason from every replica expects no more output. An open end can still move to a
-        // fence.
-        stop(describeDrop(), isFinished && !query.isReplacedWithOpenEnd() && !lacksReleasedOutput());
+        // fence. For a subscriber, one replica with the complete record suffices.
+        boolean awaitsFinalEnd =
+                query.isEndOpen() && query.findConsumerStage(step) < 0 && getLoggedFrontier() >= query.findOutputEnd();
+        stop(describeDrop(), isFinished && !awaitsFinalEnd && !query.isReplacedWithOpenEnd() && !lacksReleasedOutput());
         return true;
     }
 
@@ -649,13 +652,17 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** Subscribers get the reason only if they need output beyond the end of the record. */
     private String describeDrop() {
         long end = query.getEntry().span().to();
-        return end == Timestamps.END || query.hasOnlyEmptySuccessors()
-                ? "query " + query.getEntry().resolveQueryName()
-                        + (query.hasIncompleteDrain() || getLoggedFrontier() < query.findOutputEnd()
-                                ? " failed at the end of its record, and was dropped"
-                                : " was dropped")
-                : "the record has a gap, because version " + query.getEntry().name() + " stopped before "
-                        + Timestamps.format(end) + "; subscribe from that time to read the rest";
+        if (end != Timestamps.END && !query.hasOnlyEmptySuccessors()) {
+            return "the record has a gap, because version " + query.getEntry().name() + " stopped before "
+                    + Timestamps.format(end) + "; subscribe from that time to read the rest";
+        }
+        String name = query.getEntry().resolveQueryName();
+        if (query.hasIncompleteDrain() || getLoggedFrontier() < query.findOutputEnd()) {
+            return "query " + name + " failed at the end of its record, and was dropped";
+        }
+        // An earlier release stored no end, so another replica may have more of the record.
+        boolean isEndKnown = query.holdsInput() || query.findReleasedEnd() != Timestamps.BEGINNING;
+        return (isEndKnown ? "" : "the record ends, because ") + FeedReceiver.describeCompleteDrop(name);
     }
 
     /** Without {@code restoresState}, the lane has only its frontier, and so takes no memory. */

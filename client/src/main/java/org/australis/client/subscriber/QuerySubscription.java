@@ -2,6 +2,7 @@ package org.australis.client.subscriber;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -437,7 +438,8 @@ public final class QuerySubscription {
         long frontier = currentFeed.getStableFrontier();
         updateStall();
         deliverEvents();
-        String failure = current.findFailure();
+        String dropReason = FeedReceiver.describeCompleteDrop(queryName.toLowerCase(Locale.ROOT));
+        String failure = current.hasEndedWith(dropReason) ? dropReason : current.findFailure();
         long retainedFrom = Math.max(current.findRetainedFrom(), description.start());
         if (paused || frontier >= current.getSpanEnd()) {
             return;

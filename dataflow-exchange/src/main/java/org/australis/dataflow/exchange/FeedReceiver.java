@@ -245,6 +245,18 @@ public final class FeedReceiver {
         return selector.isComplete() ? reason : null;
     }
 
+    /** Returns whether a replica has announced {@code reason}, and no replica is known to have further stable output. */
+    public boolean hasEndedWith(String reason) {
+        return selector.getUpstreams().stream().anyMatch(upstream -> reason.equals(upstream.getFailure()))
+                && selector.getUpstreams().stream()
+                        .allMatch(upstream -> upstream.getStableFrontier() <= feed.getStableFrontier());
+    }
+
+    /** Returns the reason that a replica of the last stage announces only if it has a dropped query's record up to its final end. */
+    public static String describeCompleteDrop(String queryName) {
+        return "query " + queryName + " was dropped";
+    }
+
     /** Returns the earliest time that the responsive replicas can serve, as far as their refusals have shown. */
     public long findRetainedFrom() {
         return selector.getUpstreams().stream()
