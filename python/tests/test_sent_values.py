@@ -149,3 +149,10 @@ def test_reference_table_is_reloaded_in_any_order(client: Client) -> None:
     client.load_reference_table("reordered", pd.DataFrame(rows[::-1]))
     with pytest.raises(AustralisError, match="other rows"):
         client.load_reference_table("reordered", [{"id": 2}, {"id": 0}, {"id": 1}])
+
+
+def test_float32_in_a_mapping_keeps_its_integer_value(client: Client) -> None:
+    writer = create_table(client, "single_precision", "id BIGINT")
+    writer.send_rows([{"ts": TIMES[0], "id": np.float32(2**30)}])
+    writer.close_streams()
+    assert [row["id"] for row in read_values(client, "single_precision_all")] == [2**30]

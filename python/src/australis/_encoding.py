@@ -161,4 +161,7 @@ def _format_value(column: Column, value: object) -> str:
         return value.decode()
     if not pd.api.types.is_scalar(value):
         raise AustralisError("invalid", f"column {column.name!r}: expected {column.type}, not {type(value).__name__}")
+    if column.kind in ("BIGINT", "DECIMAL", "INT") and isinstance(value, np.floating) and value.is_integer():
+        # The shortest text that identifies a float32 can be that of another integer.
+        return str(int(value))
     return str(value)
