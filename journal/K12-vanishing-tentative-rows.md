@@ -18,7 +18,7 @@ Known from [incomparable-versions](incomparable-versions.md). The stable record 
 | Two versions name the same absent site | A label names sites, not spans, so `VersionMerger` takes any revision with an equal label. |
 | A site is added | A replica that does not know the site omits it from its label. |
 | A stage omits reachable input | It follows one of two incomparable versions, by their weight. |
-| Another HTTP program reconnects, or Python does across a replacement | The next node does not know what was delivered, and Python does not know the boundary. |
+| Another HTTP program reconnects, or Python does with rows beyond a replacement that is not yet stable | The next node does not know what was delivered, and an event does not name the version that produced it. |
 
 No rule that selects one version at the subscriber can fix the first case. A sum of 5 and then of 3, with one label, can mean less input or a further
 negative value, and the [lineage](K10-mixed-lineages.md) tells only that the inputs differ. Ordering them needs the absent spans of each site in every label.

@@ -34,13 +34,18 @@ def format_event(event: JsonObject) -> str:
     return text
 
 
-def read_connections(first: list[JsonObject], second: list[JsonObject], second_query_id: int = 1) -> list[str]:
+def read_connections(
+    first: list[JsonObject], second: list[JsonObject], second_query_id: int = 1, boundary: int | None = None
+) -> list[str]:
     """Return the events of two connections before the stable event that ends the second."""
 
     def create_responses() -> Iterator[Mock]:
         stable = create_event(0, 100, "") | {"type": "stable"}
         for query_id, events in ((1, first), (second_query_id, [*second, stable])):
-            yield Mock(json=Mock(return_value=DECIMAL_QUERY | {"id": query_id}))
+            description = DECIMAL_QUERY | {"id": query_id}
+            if boundary is not None:
+                description["versions"] = [{"id": 1, "from": None}, {"id": 2, "from": format_time(boundary)}][:query_id]
+            yield Mock(json=Mock(return_value=description))
             yield Mock(stream=Mock(return_value=[json.dumps(event).encode() + b"\n" for event in events]))
 
     transport = Mock(closed=False, node_index=0, open_response=Mock(side_effect=create_responses()))
@@ -91,3 +96,15 @@ def test_complete_version_stays_the_only_one() -> None:
 def test_rows_of_a_replaced_query_are_not_kept() -> None:
     first, second = create_event(0, 10, "", (1, 5)), create_event(0, 10, "a", (1, 3))
     assert "tentative 0-10 a[3]" in read_connections([first], [second], second_query_id=2)
+
+
+def test_rows_after_a_stable_replacement_are_kept() -> None:
+    first = [create_event(0, 10, "") | {"type": "stable"}, create_event(10, 20, "a", (11, 5))]
+    lines = read_connections(first, [create_event(10, 20, "b", (11, 3))], second_query_id=2, boundary=5)
+    assert "tentative 10-20 a[5] b[3]" in lines
+
+
+def test_only_rows_before_the_boundary_of_a_new_version_are_kept() -> None:
+    first, second = create_event(0, 10, "a", (1, 5), (7, 6)), create_event(0, 10, "b", (1, 3), (7, 4))
+    lines = read_connections([first], [second], second_query_id=2, boundary=5)
+    assert lines == ["undo 0-5", "tentative 0-5 a[5] b[3]", "undo 5-10", "tentative 5-10 b[4]", "undo 0-100"]

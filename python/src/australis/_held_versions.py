@@ -24,17 +24,23 @@ class HeldVersions:
         self._database.execute("CREATE TABLE spans (start INTEGER PRIMARY KEY, end INTEGER, versions TEXT)")
         self._connection_index = 0
         self._query_id = 0
+        self._starts_by_id: dict[int, int] = {}
+        self._stable_frontier = BEGINNING
 
-    def begin_connection(self, query_id: int) -> None:
-        """The versions of another `query_id` are not kept, since they may lie beyond the boundary of a replacement."""
+    def begin_connection(self, query_id: int, starts_by_id: dict[int, int]) -> None:
+        """`starts_by_id` has the boundary of each replacement. A node of an earlier release reports none."""
         self._connection_index += 1
         self._query_id = query_id
+        self._starts_by_id = {query_id: BEGINNING} | starts_by_id
+        for start in starts_by_id.values():
+            self._split_span(start)
 
     def merge_event(self, event: JsonObject) -> Iterator[JsonObject]:
         """Yield the events for a stable or tentative `event`, including their undos."""
         start, end = convert_to_nanoseconds(event["from"], BEGINNING), convert_to_nanoseconds(event["to"], END)
         self._split_span(end)
         if event["type"] == "stable":
+            self._stable_frontier = end
             [(held_start,)] = self._database.execute("SELECT MIN(start) FROM spans")
             if self._database.execute("DELETE FROM spans WHERE start < ?", [end]).rowcount:
                 yield _create_span_event("undo", min(start, held_start), end)
@@ -42,7 +48,11 @@ class HeldVersions:
             return
         self._split_span(start)
         held_spans = self._remove_spans(start, end)
-        origin = {"connection_index": self._connection_index, "query_id": self._query_id}
+        origin = {
+            "connection_index": self._connection_index,
+            "query_id": self._query_id,
+            "stable_frontier": self._stable_frontier,
+        }
         received = [
             origin | {"rows": [event["rows"][index] for index in indexes], "missing": missing}
             for indexes, missing in list_versions(event)
@@ -50,7 +60,7 @@ class HeldVersions:
         earlier_by_span = {
             (held_start, held_end): earlier
             for held_start, held_end, encoded in held_spans
-            if (earlier := list(filter(self._is_of_earlier_connection, json.loads(encoded))))
+            if (earlier := [held for held in json.loads(encoded) if self._should_keep_version(held, held_end)])
         }
         for span in pairwise(sorted({start, end}.union(*earlier_by_span))):
             versions = received
@@ -64,8 +74,15 @@ class HeldVersions:
     def close(self) -> None:
         self._database.close()
 
-    def _is_of_earlier_connection(self, version: JsonObject) -> bool:
-        return bool(version["connection_index"] < self._connection_index and version["query_id"] == self._query_id)
+    def _should_keep_version(self, version: JsonObject, end: int) -> bool:
+        """Return whether `version` is of an earlier connection that knew every replacement before `end`."""
+        if version["connection_index"] == self._connection_index or version["query_id"] > self._query_id:
+            return False
+        # A connection continues through replacements, and knows each one whose boundary its stable output has passed.
+        return not any(
+            query_id > version["query_id"] and version["stable_frontier"] <= start < end
+            for query_id, start in self._starts_by_id.items()
+        )
 
     def _remove_spans(self, start: int, end: int) -> list[tuple[int, int, str]]:
         condition = "FROM spans WHERE start >= ? AND start < ?"

@@ -86,7 +86,8 @@ def _read_connection(
     transport: Transport, node_index: int, query: QueryDescription, start: int, until: int, held_versions: HeldVersions
 ) -> Generator[JsonObject, None, None]:
     path = format_query_path(query.name)
-    described = parse_query_description(transport.open_response(node_index, path, _SILENCE_TIMEOUT_SECONDS).json())
+    body = transport.open_response(node_index, path, _SILENCE_TIMEOUT_SECONDS).json()
+    described = parse_query_description(body)
     first_id = query.first_id or query.id
     is_older = described.id < first_id
     if not is_older and not query.is_same_query(described):
@@ -102,7 +103,11 @@ def _read_connection(
         if is_older:
             # A node with a current catalog would have refused the cursor.
             raise AustralisError("unavailable", f"the node has a stale catalog with an earlier query {query.name!r}")
-        held_versions.begin_connection(described.id)
+        starts_by_id = {
+            version["id"]: convert_to_nanoseconds(version.get("from"), BEGINNING)
+            for version in body.get("versions", [])
+        }
+        held_versions.begin_connection(described.id, starts_by_id)
         stall_monitor = StallMonitor(transport, node_index, f"{path}/status", start)
         for line in _split_lines(response.stream(None)):
             event = json.loads(line, parse_float=str) if has_decimals else orjson.loads(line)

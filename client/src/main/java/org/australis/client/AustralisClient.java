@@ -138,6 +138,11 @@ public final class AustralisClient implements AutoCloseable {
         return loop.call(() -> admin.describeQuery(query));
     }
 
+    /** Returns the retained versions of a query, oldest first. The {@code start} of each is where its output begins. */
+    public List<QueryDescription> describeVersions(String query) {
+        return loop.call(() -> admin.describeVersions(query)).versions();
+    }
+
     /**
      * Creates a token and returns its text, which the cluster does not store.
      *

@@ -75,7 +75,7 @@ public final class ApiRouter implements HttpHandler {
                         Permission.READ,
                         Set.of(),
                         (exchange, query) ->
-                                exchange.respondWithJson(Descriptions.describeQuery(client.describeQuery(query)))),
+                                exchange.respondWithJson(Descriptions.describeQuery(client.describeVersions(query)))),
                 new Route("POST", "/v1/tables/([^/]+)/segments", Permission.INGEST, Set.of(), tables::ingestSegments),
                 new Route("POST", "/v1/tables/([^/]+)/rows", Permission.ADMIN, Set.of(), tables::loadReferenceTable),
                 new Route(

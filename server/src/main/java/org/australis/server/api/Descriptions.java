@@ -3,6 +3,7 @@ package org.australis.server.api;
 import java.util.List;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +16,16 @@ final class Descriptions {
 
     record ToleranceBody(List<String> columns, String limit) {}
 
+    record VersionBody(long id, @Nullable String from) {}
+
     record QueryBody(
             long id,
             long firstId,
             String name,
             List<ColumnBody> columns,
             List<String> key,
-            List<ToleranceBody> keyTolerances) {}
+            List<ToleranceBody> keyTolerances,
+            List<VersionBody> versions) {}
 
     private Descriptions() {}
 
@@ -33,7 +37,8 @@ final class Descriptions {
                 table.timeColumn() < 0 ? null : columns.get(table.timeColumn()).name());
     }
 
-    static QueryBody describeQuery(QueryDescription query) {
+    static QueryBody describeQuery(List<QueryDescription> versions) {
+        QueryDescription query = versions.getLast();
         List<ColumnBody> columns = listColumns(query.schema());
         return new QueryBody(
                 query.id(),
@@ -45,6 +50,11 @@ final class Descriptions {
                         .map(tolerance -> new ToleranceBody(
                                 listNames(columns, tolerance.columns()),
                                 tolerance.limit().toPlainString()))
+                        .toList(),
+                versions.stream()
+                        .map(version -> new VersionBody(
+                                version.id(),
+                                version.start() == Timestamps.BEGINNING ? null : Timestamps.format(version.start())))
                         .toList());
     }
 
