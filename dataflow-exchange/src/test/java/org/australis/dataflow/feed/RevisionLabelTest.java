@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.australis.core.batch.Batch;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,15 @@ class RevisionLabelTest {
         List<MissingInput> stored = List.of(describePartition(0).withReturned(true));
         List<MissingInput> revised = List.of(describePartition(0).withReturned(true), describeSites("r01", "0"));
         assertThat(listRevisionLabels(stored, revised)).containsExactly(revised, stored);
+    }
+
+    @Test
+    void revisionWhoseFragmentHasReturnedWinsWithItsOwnLabel() {
+        List<MissingInput> stored = List.of(describePartition(0));
+        List<MissingInput> revised = List.of(describePartition(0).withReturned(true), describeSites("r01", "0"));
+
+        assertThat(MissingInputs.coversAbsentInput(stored, revised)).isTrue();
+        assertThat(listRevisionLabels(stored, revised)).containsExactly(revised);
     }
 
     @Test
