@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +37,31 @@ final class ArrayValues {
         try (JsonParser parser = JSON_FACTORY.createParser(text)) {
             parser.nextToken();
             while (parser.nextToken() != JsonToken.END_ARRAY) {
-                elements.add(
-                        parser.hasToken(JsonToken.VALUE_NULL) ? null : parseElement(parser.getText(), elementType));
+                elements.add(readElement(parser, elementType));
             }
         } catch (IOException exception) {
             throw new AustralisException(
                     AustralisException.Code.CORRUPT, "malformed array " + Values.quoteText(text), exception);
         }
         return elements;
+    }
+
+    /** Writes a stored array. It holds one element at a time, since their Java objects are many times as large as their text. */
+    static void writeArray(JsonGenerator generator, Column.Bytes arrays, int row, DataType elementType)
+            throws IOException {
+        try (JsonParser parser =
+                JSON_FACTORY.createParser(arrays.data(), arrays.offsets()[row], arrays.getLength(row))) {
+            parser.nextToken();
+            generator.writeStartArray();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                Values.writeJsonValue(generator, readElement(parser, elementType));
+            }
+            generator.writeEndArray();
+        }
+    }
+
+    private static @Nullable Object readElement(JsonParser parser, DataType type) throws IOException {
+        return parser.hasToken(JsonToken.VALUE_NULL) ? null : parseElement(parser.getText(), type);
     }
 
     /** A computed timestamp or interval can be outside the range that is valid in input. */

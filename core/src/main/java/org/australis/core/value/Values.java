@@ -156,7 +156,11 @@ public final class Values {
 
     /** Writes one JSON value. NaN and the infinities are strings, as are the types that JSON lacks. */
     public static void writeJson(JsonGenerator generator, Column column, int row, DataType type) throws IOException {
-        writeJsonValue(generator, readObject(column, row, type));
+        if (type.kind() == DataType.Kind.ARRAY && !column.isNull(row)) {
+            ArrayValues.writeArray(generator, (Column.Bytes) column, row, Objects.requireNonNull(type.elementType()));
+        } else {
+            writeJsonValue(generator, readObject(column, row, type));
+        }
     }
 
     static void writeJsonValue(JsonGenerator generator, @Nullable Object object) throws IOException {

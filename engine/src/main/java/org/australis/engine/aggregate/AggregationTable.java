@@ -128,8 +128,13 @@ final class AggregationTable implements BucketState {
     Batch buildResults(long resultTime, long... windowBounds) {
         accumulateDeferredRows();
         List<Column> columns = buildKeyColumns(windowBounds);
+        long textBytes = 0;
         for (AggregateCall call : aggregation.calls()) {
             columns.add(buildResultColumn(call));
+            if (columns.getLast() instanceof Column.Bytes text) {
+                textBytes += text.offsets()[groups.size()];
+                ResultTextLimit.checkSize(textBytes);
+            }
         }
         return buildBatch(resultTime, columns);
     }

@@ -1,5 +1,12 @@
 package org.australis.engine.aggregate;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +23,6 @@ import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.SortKey;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sorted multiset of each group's rows, in the encoding of {@link SortedValueCodec}. A group's exported state is the
@@ -27,6 +33,8 @@ final class ArrayAccumulator implements Accumulator {
 
     /** Bounds a column of arrays, which can be far larger than the state and is built before the quota is checked. */
     private static final long MAX_RESULT_BYTES = 32 << 20;
+
+    private static final JsonFactory JSON_FACTORY = new JsonFactory();
 
     private final SortedValueCodec codec;
     private final List<TreeMap<byte[], Long>> countsByGroup = new ArrayList<>();
@@ -122,25 +130,56 @@ final class ArrayAccumulator implements Accumulator {
 
     private static void appendArray(
             AggregateCall call, NavigableMap<byte[], Long> counts, ColumnBuilder result, long precedingBytes) {
-        ColumnBuilder values = new ColumnBuilder(call.argumentType().physicalType(), counts.size());
-        List<@Nullable Object> elements = new ArrayList<>();
-
-        long resultBytes = precedingBytes;
+        long elementBytes = precedingBytes;
         for (Map.Entry<byte[], Long> entry : counts.entrySet()) {
-            long copyCount = call.distinct() ? 1 : entry.getValue();
-            resultBytes += copyCount * entry.getKey().length;
-            if (resultBytes > MAX_RESULT_BYTES) {
-                throw new AustralisException(
-                        AustralisException.Code.LIMIT_EXCEEDED,
-                        "the results of " + call.result().name() + " for one window or frame exceed " + MAX_RESULT_BYTES
-                                + " bytes; add DISTINCT or FILTER, or use a shorter window or frame");
+            elementBytes += (call.distinct() ? 1 : entry.getValue()) * entry.getKey().length;
+        }
+        requireSize(call, elementBytes);
+        ColumnBuilder textParts = new ColumnBuilder(PhysicalType.BYTES, 1);
+        OutputStream output = new OutputStream() {
+            @Override
+            public void write(int value) {
+                write(new byte[] {(byte) value}, 0, 1);
             }
-            SortedValueCodec.decodeValue(entry.getKey(), call.argumentType().physicalType(), values);
-            Object element = Values.readObject(values.build(), values.size() - 1, call.argumentType());
-            for (long copy = 0; copy < copyCount; copy++) {
-                elements.add(element);
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                // Digits and escapes can make the text six times as large as the elements.
+                ResultTextLimit.checkSize(precedingBytes + textParts.getDataBytes() + length);
+                textParts.appendBytes(bytes, offset, length);
+            }
+        };
+        // Jackson's own UTF-8 generator would escape surrogate pairs, and so change the stored form.
+        try (JsonGenerator generator =
+                JSON_FACTORY.createGenerator(new OutputStreamWriter(output, StandardCharsets.UTF_8))) {
+            writeElements(call, counts, generator);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        result.appendBytes(((Column.Bytes) textParts.build()).data(), 0, textParts.getDataBytes());
+    }
+
+    private static void writeElements(AggregateCall call, NavigableMap<byte[], Long> counts, JsonGenerator generator)
+            throws IOException {
+        PhysicalType type = call.argumentType().physicalType();
+        ColumnBuilder element = new ColumnBuilder(type, 1);
+        generator.writeStartArray();
+        for (Map.Entry<byte[], Long> entry : counts.entrySet()) {
+            element.clear();
+            SortedValueCodec.decodeValue(entry.getKey(), type, element);
+            for (long copyCount = call.distinct() ? 1 : entry.getValue(); copyCount > 0; copyCount--) {
+                Values.writeJson(generator, element.build(), 0, call.argumentType());
             }
         }
-        result.appendString(Values.formatObject(elements));
+        generator.writeEndArray();
+    }
+
+    private static void requireSize(AggregateCall call, long byteCount) {
+        if (byteCount > MAX_RESULT_BYTES) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "the results of " + call.result().name() + " for one window or frame exceed " + MAX_RESULT_BYTES
+                            + " bytes; add DISTINCT or FILTER, or use a shorter window or frame");
+        }
     }
 }

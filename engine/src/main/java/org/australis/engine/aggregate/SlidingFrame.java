@@ -71,8 +71,11 @@ final class SlidingFrame {
         // The frame of a row includes its peers: the rows with the same time.
         addRowsThrough(rows.times()[row]);
         expireRowsBefore(Timestamps.subtract(rows.times()[row], node.preceding()));
+        long textBytes = 0;
         for (int index = 0; index < aggregates.length; index++) {
             errorCount += aggregates[index].appendResult(rowPartitions.getInt(row), results.get(index));
+            textBytes += results.get(index).getDataBytes();
+            ResultTextLimit.checkSize(textBytes);
         }
     }
 

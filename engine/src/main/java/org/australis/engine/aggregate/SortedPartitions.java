@@ -62,6 +62,7 @@ final class SortedPartitions {
                         .toList(),
                 node.time().maxOffset(),
                 (results, row) -> {
+                    long textBytes = 0;
                     for (int call = 0; call < functions.size(); call++) {
                         errorCount += functions
                                 .get(call)
@@ -71,6 +72,8 @@ final class SortedPartitions {
                                         rowsByPartition.get(partitions[row]),
                                         indexes[row],
                                         results.get(call));
+                        textBytes += results.get(call).getDataBytes();
+                        ResultTextLimit.checkSize(textBytes);
                     }
                 },
                 output);
