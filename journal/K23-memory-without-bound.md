@@ -15,12 +15,13 @@ Status: open
 | Rows of 40 kB | A scan's step is bounded in bytes. | `WideRowStepTest` |
 | Replays of many queries | They take turns (`RecomputationMemory`). Counting a step's input once was not enough, since its state can be larger. | `NodeMemoryTest.replaysOfLargeWindowsTakeTurns` |
 | Reference tables: 24 queries held 83 MB for one of 1.6 MB | Programs share the decoded table and its indexes. | `NodeMemoryTest.queriesOfOneReferenceTableFitTheHeapTogether` |
+| One reference table of 4 MiB, or several | They are counted; see [N351](N351-reference-table-memory.md). | `DataLimitTest.referenceTablesAreLimitedInEncodedSizeAndInMemory` |
 | Caches of idle tables | They expire. | `NodeMemoryTest.idleTablesReleaseTheirCaches` |
 | A redo exceeds a quota that the live run met | A step whose input could fill the quota is repeatable. `StateGrowth` is an estimate, not a proof. | `StepSizeTest.tablesOfTheTimestampsOfABacklogMayExceedTheQuota` |
 
 **Open parts.**
 
-- Reference tables, the input rows of one timestamp, segments in transit and the caches of active tables are not counted. The shares add up to more than the heap.
+- The indexes of reference tables for range conditions, the input rows of one timestamp, segments in transit and the caches of active tables are not counted. The shares add up to more than the heap.
 - `LAG` and `ROWS` keep every key until the quota fails the query. The planner cannot know that keys are bounded, and a refusal would
   break documented queries.
 - The case of 65,536 streams was not examined.

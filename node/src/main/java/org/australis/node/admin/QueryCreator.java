@@ -86,6 +86,7 @@ final class QueryCreator {
         List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);
+            ReferenceMemory.checkQuery(plan, draft.getSnapshot());
             long start = inputTimes.resolveStart(startOption, plan, draft);
             QueryPlacer.Assignment assignment = placeQuery(plan, options);
             return new QueryEntry(

@@ -38,6 +38,7 @@ final class ReferenceTableLoader {
         if (!definition.reference()) {
             throw AustralisException.invalid("'" + name + "' is not a reference table");
         }
+        ReferenceMemory.checkTable(name, definition.schema(), request.batch());
         Batch rows = BatchCodec.decode(request.batch());
         validateRows(rows, definition);
         ReferenceTableEntry loaded = draft.getSnapshot().find(ReferenceTableEntry.KIND, name);

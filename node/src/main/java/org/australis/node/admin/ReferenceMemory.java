@@ -1,0 +1,110 @@
+package org.australis.node.admin;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.PhysicalType;
+import org.australis.core.schema.Schema;
+import org.australis.core.wire.WireReader;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
+
+/**
+ * Bounds the heap that decoded reference tables and their indexes take. The bound is for the whole cluster, since any node can
+ * come to host every query. See journal/N351-reference-table-memory.md.
+ */
+final class ReferenceMemory {
+    private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    /** Beside its sorted copy of a row, an index holds a time, a hash, up to two bucket offsets and a match flag. */
+    private static final int INDEX_BYTES_PER_ROW = 24;
+
+    /** The joins that agree in these share one index on a node. */
+    private record Index(String table, List<Integer> keys, int columnCount) {}
+
+    private ReferenceMemory() {}
+
+    /** Throws LIMIT_EXCEEDED if no query could read a table with {@code encodedRows}. It does not decode them. */
+    static void checkTable(String name, Schema schema, byte[] encodedRows) {
+        requireSize(estimateTableBytes(schema, encodedRows, 1), "reference table '" + name + "' and one index");
+    }
+
+    /** Throws LIMIT_EXCEEDED if {@code plan} adds an index, and the indexes of all queries then exceed the bound. */
+    static void checkQuery(QueryPlan plan, CatalogSnapshot snapshot) {
+        Set<Index> addedIndexes = findIndexes(plan);
+        if (addedIndexes.isEmpty()) {
+            return;
+        }
+        Set<Index> indexes = new HashSet<>();
+        snapshot.list(QueryEntry.KIND).forEach(query -> indexes.addAll(findIndexes(query.plan())));
+        if (indexes.addAll(addedIndexes)) {
+            List<String> tables = indexes.stream().map(Index::table).toList();
+            requireSize(
+                    tables.stream()
+                            .distinct()
+                            .mapToLong(table -> estimateTableBytes(
+                                    snapshot.get(TableEntry.KIND, table)
+                                            .definition()
+                                            .schema(),
+                                    snapshot.get(ReferenceTableEntry.KIND, table)
+                                            .batch(),
+                                    Collections.frequency(tables, table)))
+                            .sum(),
+                    "the reference tables of all queries that are not purged, with an index for each set of join keys,");
+        }
+    }
+
+    private static Set<Index> findIndexes(QueryPlan plan) {
+        Set<Index> indexes = new HashSet<>();
+        if (plan.referenceTables().isEmpty()) {
+            return indexes;
+        }
+        Deque<PlanNode> pendingNodes = new ArrayDeque<>();
+        plan.scans().forEach(scan -> pendingNodes.add(scan.root()));
+        plan.stages().forEach(stage -> pendingNodes.add(stage.root()));
+        Set<PlanNode> visitedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+        while (!pendingNodes.isEmpty()) {
+            PlanNode node = pendingNodes.remove();
+            if (node instanceof PlanNode.ReferenceJoin join) {
+                indexes.add(new Index(
+                        join.table(), join.tableKeys(), join.tableSchema().size()));
+            }
+            if (visitedNodes.add(node)) {
+                pendingNodes.addAll(node.inputs());
+            }
+        }
+        return indexes;
+    }
+
+    private static long estimateTableBytes(Schema schema, byte[] encodedRows, int indexCount) {
+        long rowCount = new WireReader(encodedRows).readCount(BatchCodec.MAX_ROW_COUNT);
+        long rowBytes = Long.BYTES;
+        long textBytes = 0;
+        for (Field field : schema.fields()) {
+            PhysicalType type = field.type().physicalType();
+            rowBytes += type == PhysicalType.LONG || type == PhysicalType.DOUBLE ? Long.BYTES : Integer.BYTES;
+            textBytes = type == PhysicalType.BYTES ? encodedRows.length : textBytes;
+        }
+        return (rowCount * rowBytes + textBytes) * (1 + indexCount) + rowCount * INDEX_BYTES_PER_ROW * indexCount;
+    }
+
+    private static void requireSize(long byteCount, String subject) {
+        if (byteCount > MAX_BYTES) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    subject + " would take " + byteCount + " bytes of memory; the limit is " + MAX_BYTES
+                            + ", a quarter of the node's heap");
+        }
+    }
+}
