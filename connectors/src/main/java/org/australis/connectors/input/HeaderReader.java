@@ -43,7 +43,7 @@ final class HeaderReader {
     @Nullable
     RecordFormat readFormat(LineReader lines) throws IOException {
 
-        for (TextRecord line; titleLines.size() < MAX_TITLE_LINE_COUNT && (line = lines.readLine()) != null; ) {
+        for (TextRecord line; titleLines.size() <= MAX_TITLE_LINE_COUNT && (line = lines.readLine()) != null; ) {
             String text = line.text().strip();
             if (text.isEmpty()) {
                 continue;

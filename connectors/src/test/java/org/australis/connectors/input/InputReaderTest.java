@@ -117,6 +117,24 @@ class InputReaderTest {
     }
 
     @Test
+    void lineHasAtMostOneMebibyte() throws Exception {
+        String name = "x".repeat((1 << 20) - "2027-01-01,,1".length());
+
+        assertThat(readRows(TABLE, Map.of(), HEADER + "2027-01-01," + name + ",1\n"))
+                .containsExactly("2027-01-01T00:00:00Z|" + name + "|1.0");
+        assertThatThrownBy(() -> readRows(TABLE, Map.of(), HEADER + "2027-01-01,x" + name + ",1\n"))
+                .hasMessageContaining("line 2: the line is longer than 1048576 bytes");
+    }
+
+    @Test
+    void atMost100TitleLinesPrecedeTheHeader() throws Exception {
+        String text = "title\n".repeat(100) + HEADER + "2027-01-01,a,1\n";
+
+        assertThat(readRows(TABLE, Map.of(), text)).containsExactly("2027-01-01T00:00:00Z|a|1.0");
+        assertThatThrownBy(() -> readRows(TABLE, Map.of(), "title\n" + text)).hasMessageContaining("header");
+    }
+
+    @Test
     void quotedEmptyFieldBelowAnUnquotedHeaderIsAnEmptyString() throws Exception {
         assertThat(readRows(TABLE, Map.of(), HEADER + "2027-01-01,\"\",\"\"\n2027-01-01,,2\n"))
                 .containsExactly("2027-01-01T00:00:00Z||null", "2027-01-01T00:00:00Z|null|2.0");

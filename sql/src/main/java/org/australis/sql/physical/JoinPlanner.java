@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.australis.core.schema.DataType;
+import org.australis.core.value.Durations;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
@@ -18,6 +19,7 @@ import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.time.RowTimes;
+import org.australis.sql.time.TimeBounds;
 
 /** Plans joins. A join of two streams must bound the difference of one time column of each. */
 final class JoinPlanner {
@@ -208,6 +210,7 @@ final class JoinPlanner {
         }
         throw position.createError(
                 "the join has no lower and upper time bound, so its state would grow without bound; add"
-                        + " a conjunct such as b.ts BETWEEN a.ts - INTERVAL '1' SECOND AND a.ts + INTERVAL '1' SECOND");
+                        + " a conjunct such as b.ts BETWEEN a.ts - INTERVAL '1' SECOND AND a.ts + INTERVAL '1' SECOND"
+                        + " (a bound is at most " + Durations.formatDuration(TimeBounds.MAX_DURATION) + ")");
     }
 }
