@@ -1,0 +1,63 @@
+# Tests of the documented limits
+
+The goal: each limit is tested just below and just above, at the default heap, live and in a replay. Below it the result is exact. Above it
+the request is refused or the query fails alone, with its reason. Only the first table comes close to all of that. The new tests found
+[N350](N350-array-text.md), [N351](N351-reference-table-memory.md) and [N352](N352-limits-misstated.md).
+
+## Data: a process with a heap of 256 MiB, live and in a replay
+
+All are in `DataLimitTest`. The cluster has one node, so no segment at a limit is replicated. The replay is a query with `start = 'earliest'`, not a restart.
+
+| Limit | Below | Above | Test |
+|---|---|---|---|
+| Segment and row: 16 MiB | At the limit | 1 byte more | `segmentAndRowHaveAtMost16Mebibytes` |
+| Batch: 4,194,304 rows, 8,388,608 values | At both; 8,388 rows of 1,000 columns | 1 row more | `segmentHasALimitedNumberOfRowsAndValues` |
+| Columns: 1,000 of a table, 8,192 of a result | At the limits | 1 more | `tableHasAtMost1000ColumnsAndAResult8192` |
+| Computed text: 1 MiB, in seven functions | At the limit | 1 or 2 bytes more | `computedTextOfOverOneMebibyteIsNull` |
+| Computed text of a row: 32 MiB | 28 MiB, since the quota is 29 MiB | 33 MiB | `rowWithOver32MebibytesOfComputedTextFailsItsQuery` |
+| `ARRAY_AGG`: 32 MiB | 28 MiB, read over HTTP | Just over; 180 MiB of JSON; twelve arrays | `arrayOfOver32MebibytesFailsItsQuery`, `arraysThatExceed32MebibytesTogetherFailTheirQuery` |
+| State of a lane: 1/8 of the heap | 15 MB of distinct values. 26 MB count as 34 MB, and fail. | 34 MB | `stateBeyondAnEighthOfTheHeapFailsItsQuery` |
+| Reference table: 4 MiB; all: 1/4 of the heap | 3 bytes less; 96% | 1 byte more; 105% | `referenceTablesAreLimitedInEncodedSizeAndInMemory` |
+
+The Java client refuses the oversized segments before it sends them. Only `SegmentSizeTest` reaches a node's own refusal.
+
+## At the limit and 1 above it
+
+| Limit | Test | Not covered |
+|---|---|---|
+| HTTP: body, values, segments before and after merging, stream names | `HttpLimitTest`, on a process with 256 MiB | No query reads the rows. |
+| Window, gap, frame and join bound; `HOP`, `CUMULATE`; `ROWS`, `LAG`; `LIMIT`; grouping sets; select list; tokens and nesting of a `SELECT`; 300 items; levels of an expression; length of a pattern | `StatementLimitTest`, row by row and in one step | A node and its heap |
+| Characters and statements of a script; names of streams and sites | `StatementLimitTest` | Only parsed. `RequestMemoryTest` sends a script of 16 MiB. |
+| Line of a file; title lines | `InputReaderTest` | |
+
+## Older tests: not at the exact boundary, or with a smaller limit
+
+These were matched by their names and assertions on messages, and not all were read in full.
+
+| Limit | Test |
+|---|---|
+| Stable state of all fragments | `MemoryQuotaTest`, on a process with 256 MiB |
+| Scans, tentative lanes, recomputations | `LaneMemoryTest`, `NodeMemoryTest`, simulated at 64 MiB |
+| Event streams' results; requests in progress; tables, views and queries of a cluster; uncompressed catalog; a script's results and schema changes; tokens of a statement | `RequestMemoryTest`, on a process with 256 MiB |
+| 65,536 streams | `RequestMemoryTest`: 30,000 work, 70,000 are refused |
+| Segment with filled stream values | `SegmentSizeTest` |
+| Input and output of a step; divided batches and messages | `WideRowStepTest`, `StepSizeTest`, `LargeResultTest`, `LargeMessageTest` |
+| 500,000 terms; 16 MiB of a plan | `PlanSizeTest` |
+| 1,200 operations of an expression | `GeneratedCodeTest` |
+| Frame, handshake, connections, sessions | `TcpTransportTest`, `MalformedFrameTest`, `ConnectionLimitsTest`, `SessionAuthenticationTest` |
+| HTTP request line, bodies in progress, 64 event streams | `HttpServerTest`, `HttpApiTest` |
+| Tentative rows of alerts; rows held for sorting; free disk | `AlertStoreTest`; `RowSorterTest`; `SegmentAdmissionTest` |
+
+## No test found
+
+- N of a top-N, offset of `LEAD`, 1,000 levels of a plan's JSON, 32 MiB of a `LATERAL` sort key.
+- 24 MiB of the compressed catalog, 32 MiB of a transaction, 1,000 tokens, 256 sites of a token.
+- Both sides of 64 MiB and 25 MiB of a message, partly received messages, the snapshots' share of the heap.
+- 8 KiB of HTTP headers, 1,000 HTTP connections, the HTTP timeouts.
+- 250,000 unacknowledged segments, 16 GiB of a spool, 1,024 senders, 1,000,000 remembered alert ids, 1,000 nodes of a local cluster.
+
+## Slow near the limits
+
+Each step searches, and may decode, every whole segment that overlaps it, so the time is quadratic in a segment's rows. One segment of
+4,194,304 rows took about 5 s for a live run and a replay. Six in a row, or four that overlap, did not finish within 40 s. Six overlapping ones of a
+million rows gave the exact count in 70 s. The node did not exit.
