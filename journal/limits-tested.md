@@ -11,11 +11,11 @@ All are in `DataLimitTest`. The cluster has one node, so no segment at a limit i
 | Limit | Below | Above | Test |
 |---|---|---|---|
 | Segment and row: 16 MiB | At the limit | 1 byte more | `segmentAndRowHaveAtMost16Mebibytes` |
-| Batch: 4,194,304 rows, 8,388,608 values | At both; 8,388 rows of 1,000 columns | 1 row more | `segmentHasALimitedNumberOfRowsAndValues` |
+| Batch: 4,194,304 rows, 8,388,608 values | A quarter of the limits. At the limits only the codec is tested, since a node can exit ([N353](N353-decoded-segment.md), open). | 1 row more | `segmentHasALimitedNumberOfRowsAndValues` |
 | Columns: 1,000 of a table, 8,192 of a result | At the limits | 1 more | `tableHasAtMost1000ColumnsAndAResult8192` |
 | Computed text: 1 MiB, in seven functions | At the limit | 1 or 2 bytes more | `computedTextOfOverOneMebibyteIsNull` |
-| Computed text of a row: 32 MiB | 28 MiB, since the quota is 29 MiB | 33 MiB | `rowWithOver32MebibytesOfComputedTextFailsItsQuery` |
-| `ARRAY_AGG`: 32 MiB | 28 MiB, read over HTTP | Just over; 180 MiB of JSON; twelve arrays | `arrayOfOver32MebibytesFailsItsQuery`, `arraysThatExceed32MebibytesTogetherFailTheirQuery` |
+| Computed text of a row: 32 MiB | 24 MiB; the quota is 29 MiB | 33 MiB | `rowWithOver32MebibytesOfComputedTextFailsItsQuery` |
+| `ARRAY_AGG`: 32 MiB | 24 MiB, read over HTTP | Just over; 180 MiB of JSON; twelve arrays | `arrayOfOver32MebibytesFailsItsQuery`, `arraysThatExceed32MebibytesTogetherFailTheirQuery` |
 | State of a lane: 1/8 of the heap | 15 MB of distinct values. 26 MB count as 34 MB, and fail. | 34 MB | `stateBeyondAnEighthOfTheHeapFailsItsQuery` |
 | Reference table: 4 MiB; all: 1/4 of the heap | 3 bytes less; 96% | 1 byte more; 105% | `referenceTablesAreLimitedInEncodedSizeAndInMemory` |
 
@@ -60,4 +60,4 @@ These were matched by their names and assertions on messages, and not all were r
 
 Each step searches, and may decode, every whole segment that overlaps it, so the time is quadratic in a segment's rows. One segment of
 4,194,304 rows took about 5 s for a live run and a replay. Six in a row, or four that overlap, did not finish within 40 s. Six overlapping ones of a
-million rows gave the exact count in 70 s. The node did not exit.
+million rows gave the exact count in 70 s. The node did not exit in these runs.

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
@@ -20,6 +22,7 @@ import org.australis.protocol.source.SourceMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Segments that omit a stream column whose value has 60 characters. */
 class SegmentSizeTest {
@@ -41,6 +44,19 @@ class SegmentSizeTest {
         assertThat(validateSegment(230_000).encoded().decodeRows().rowCount()).isEqualTo(230_000);
     }
 
+    @Test
+    @ExpectedToFail(value = "N353", withExceptions = AssertionError.class)
+    void admittedSegmentHoldsAtMostAnEighthOfTheDefaultHeap() {
+        int rowCount = BatchCodec.MAX_ROW_COUNT;
+        Column.Longs times = Column.Longs.repeatValue(0, rowCount);
+        Batch rows = new Batch(rowCount, times.values(), new Column[] {times, Column.Longs.repeatValue(1, rowCount)});
+        Schema schema = Schema.of(new Field("ts", DataType.TIMESTAMP), new Field("id", DataType.BIGINT));
+
+        SegmentRows segment = validateRows(new TableDefinition("events", schema, false, 0, -1, -1, Map.of()), rows);
+
+        assertThat(segment.rows().estimateBytes()).isLessThanOrEqualTo(32 << 20);
+    }
+
     private static SegmentRows validateSegment(int rowCount) {
         BatchBuilder builder = new BatchBuilder(SCHEMA, rowCount);
         for (int row = 0; row < rowCount; row++) {
@@ -48,18 +64,21 @@ class SegmentSizeTest {
             builder.getColumn(1).appendNull();
             builder.endRow(row);
         }
+        return validateRows(
+                new TableDefinition("events", SCHEMA, false, 0, 1, -1, Map.of()), builder.buildWithTimeColumn(0));
+    }
+
+    private static SegmentRows validateRows(TableDefinition table, Batch rows) {
         return SegmentValidator.validate(
-                new StreamColumns(
-                        new TableDefinition("events", SCHEMA, false, 0, 1, -1, Map.of()),
-                        List.of(new TableEntry.Stream(STREAM, "", "region", 0, 0))),
+                new StreamColumns(table, List.of(new TableEntry.Stream(STREAM, "", "region", 0, 0))),
                 BitSet.valueOf(new long[] {1}),
                 new SourceMessage.Segment(
                         1,
                         List.of(STREAM),
                         0,
-                        rowCount,
+                        rows.rowCount(),
                         SourceMessage.NO_ORIGIN,
-                        BatchCodec.encode(builder.buildWithTimeColumn(0)),
+                        BatchCodec.encode(rows),
                         false));
     }
 }
