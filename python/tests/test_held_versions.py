@@ -2,8 +2,9 @@
 
 import json
 from collections.abc import Iterator
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
+import pytest
 from fake_node import DESCRIPTION
 
 from australis._events import list_versions
@@ -20,7 +21,10 @@ def create_event(start: int, end: int, absent_sites: str, *rows: tuple[int, int]
         "type": "tentative",
         "from": format_time(start),
         "to": format_time(end),
-        "rows": [{"id": str(value), "time": format_time(time), "values": {"n": value}} for time, value in rows],
+        "rows": [
+            {"id": str(value), "time": f"1970-01-01T00:00:00.{time:09}Z", "values": {"n": value}}
+            for time, value in rows
+        ],
         "missing": [{"region": "r01", "sites": list(absent_sites), "cause": "absent" if absent_sites else "backlog"}],
     }
 
@@ -108,3 +112,16 @@ def test_only_rows_before_the_boundary_of_a_new_version_are_kept() -> None:
     first, second = create_event(0, 10, "a", (1, 5), (7, 6)), create_event(0, 10, "b", (1, 3), (7, 4))
     lines = read_connections([first], [second], second_query_id=2, boundary=5)
     assert lines == ["undo 0-5", "tentative 0-5 a[5] b[3]", "undo 5-10", "tentative 5-10 b[4]", "undo 0-100"]
+
+
+@pytest.mark.parametrize("absent_site", ["a", "b"])
+def test_resent_history_is_not_parsed_row_by_row(absent_site: str) -> None:
+    rows = [(time, 1) for time in range(100) for _ in range(50)]
+    second = [create_event(0, 50, absent_site, *rows[:2500]), create_event(50, 100, absent_site, *rows[2500:])]
+    with (
+        patch("australis._held_versions.convert_to_nanoseconds", wraps=convert_to_nanoseconds) as parse_time,
+        patch("australis._held_versions.json", wraps=json) as codec,
+    ):
+        lines = read_connections([create_event(0, 100, "a", *rows)], second)
+    assert lines[1].endswith(f"{absent_site}{[1] * 2500}")
+    assert parse_time.call_count + len(codec.mock_calls) < len(rows) / 10

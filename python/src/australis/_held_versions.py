@@ -2,13 +2,14 @@
 
 import json
 import sqlite3
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
 from australis._events import list_versions
 from australis._schema import JsonObject
-from australis._time import BEGINNING, END, convert_to_nanoseconds, format_time
+from australis._time import BEGINNING, END, convert_to_nanoseconds, format_time, parse_times
 
 
 class HeldVersions:
@@ -54,7 +55,7 @@ class HeldVersions:
             "stable_frontier": self._stable_frontier,
         }
         received = [
-            origin | {"rows": [event["rows"][index] for index in indexes], "missing": missing}
+            origin | {"rows": [event["rows"][index] for index in sorted(indexes)], "missing": missing}
             for indexes, missing in list_versions(event)
         ]
         earlier_by_span = {
@@ -109,7 +110,7 @@ def _merge_versions(earlier: list[JsonObject], received: list[JsonObject]) -> li
         successors = [new for new in received if _list_absent_input(new) <= _list_absent_input(old)]
         if not successors:
             preferred.append(old)
-        elif not any(_count_rows(old) <= _count_rows(new) for new in successors):
+        elif not any(old["rows"] == new["rows"] or _count_rows(old) <= _count_rows(new) for new in successors):
             further.append(old)
     # An alert takes its row from the first version that has one.
     return preferred + received + further
@@ -125,7 +126,7 @@ def _list_absent_input(version: JsonObject) -> set[tuple[str | None, ...]]:
 
 
 def _count_rows(version: JsonObject) -> Counter[str]:
-    return Counter(map(json.dumps, version["rows"]))
+    return Counter(map(repr, version["rows"]))
 
 
 def _parse_row_time(row: JsonObject) -> int:
@@ -133,10 +134,12 @@ def _parse_row_time(row: JsonObject) -> int:
 
 
 def _slice_versions(versions: list[JsonObject], start: int, end: int) -> list[JsonObject]:
-    return [
-        version | {"rows": [row for row in version["rows"] if start <= _parse_row_time(row) < end]}
-        for version in versions
-    ]
+    return [version | {"rows": _slice_rows(version["rows"], start, end)} for version in versions]
+
+
+def _slice_rows(rows: list[JsonObject], start: int, end: int) -> list[JsonObject]:
+    """`rows` are ordered by time."""
+    return rows[bisect_left(rows, start, key=_parse_row_time) : bisect_left(rows, end, key=_parse_row_time)]
 
 
 def _create_span_event(event_type: str, start: int, end: int) -> JsonObject:
@@ -144,23 +147,29 @@ def _create_span_event(event_type: str, start: int, end: int) -> JsonObject:
 
 
 def _create_tentative_event(versions: list[JsonObject], start: int, end: int) -> JsonObject:
-    # A row's key is its time, its JSON and the number of equal rows before it, so that shared rows occur once.
-    keys_by_version = [
-        [
-            (_parse_row_time(json.loads(encoded)), encoded, occurrence)
-            for encoded, count in _count_rows(version).items()
-            for occurrence in range(count)
-        ]
-        for version in versions
-    ]
-    distinct_keys = dict.fromkeys(key for keys in keys_by_version for key in keys)
-    indexes = {key: index for index, key in enumerate(sorted(distinct_keys, key=lambda key: key[0]))}
     event = _create_span_event("tentative", start, end)
-    event["rows"] = [json.loads(encoded) for _, encoded, _ in indexes]
     event["missing"] = list({json.dumps(entry): entry for version in versions for entry in version["missing"]}.values())
-    if len(versions) > 1:
-        event["versions"] = [
-            {"row_indexes": sorted(indexes[key] for key in keys), "missing": version["missing"]}
-            for keys, version in zip(keys_by_version, versions, strict=True)
-        ]
+    if len(versions) == 1:
+        return event | {"rows": versions[0]["rows"]}
+    keyed_versions = [_index_rows(version["rows"]) for version in versions]
+    rows_by_key = {key: row for keyed_rows in keyed_versions for key, row in keyed_rows.items()}
+    keys = list(rows_by_key)
+    order = parse_times([row["time"] for row in rows_by_key.values()]).to_numpy().argsort(kind="stable")
+    indexes = {keys[position]: index for index, position in enumerate(order.tolist())}
+    event["rows"] = [rows_by_key[key] for key in indexes]
+    event["versions"] = [
+        {"row_indexes": sorted(indexes[key] for key in keyed_rows), "missing": version["missing"]}
+        for keyed_rows, version in zip(keyed_versions, versions, strict=True)
+    ]
     return event
+
+
+def _index_rows(rows: list[JsonObject]) -> dict[tuple[str, int], JsonObject]:
+    """A row's key is its text and its position among equal rows, so that the rows that versions share occur once."""
+    occurrences: dict[str, int] = {}
+    rows_by_key = {}
+    for row in rows:
+        text = repr(row)
+        occurrences[text] = occurrences.get(text, 0) + 1
+        rows_by_key[text, occurrences[text]] = row
+    return rows_by_key
