@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
@@ -13,7 +14,7 @@ import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 
 /**
- * The end of the contiguous stable record of a query.
+ * The end of the contiguous stable record of a query. It passes a permanent gap, which is an error for a reader.
  *
  * @param isKnown false if output after {@code time} may have been delivered, by a replica that has not answered or has lost it
  */
@@ -29,18 +30,40 @@ record RecordFrontier(long time, boolean isKnown) {
             if (version.dropped() && !versions.getLast().dropped()) {
                 continue;
             }
-            List<FragmentStatus> outputs = fragments.stream()
-                    .filter(fragment -> fragment.queryId() == version.id()
-                            && fragment.stage() == version.stages().size() - 1)
-                    .toList();
+            List<FragmentStatus> outputs = listOutputs(version, fragments);
             long start = version.computeRecordStart();
             long time =
                     outputs.stream().mapToLong(FragmentStatus::stableFrontier).reduce(start, Math::max);
-            if (time < version.span().to()) {
+            boolean precedesLaterOutput = isFinalEnd(snapshot, version, time)
+                    && versions.subList(versions.indexOf(version) + 1, versions.size()).stream()
+                            .anyMatch(later -> hasOutput(snapshot, later, fragments));
+            if (time < version.span().to() && !precedesLaterOutput) {
                 return new RecordFrontier(time, includesDeliveredOutput(snapshot, version, outputs, streams, time));
             }
         }
         return new RecordFrontier(Timestamps.END, true);
+    }
+
+    private static List<FragmentStatus> listOutputs(QueryEntry version, List<FragmentStatus> fragments) {
+        return fragments.stream()
+                .filter(fragment -> fragment.queryId() == version.id()
+                        && fragment.stage() == version.stages().size() - 1)
+                .toList();
+    }
+
+    /** Returns whether {@code version} is dropped, and its drain computes no output after {@code time}. */
+    private static boolean isFinalEnd(CatalogSnapshot snapshot, QueryEntry version, long time) {
+        DrainEntry drain = DrainEntry.find(snapshot, version);
+        return version.dropped() && (drain == null || time >= drain.resolveMaxEnd());
+    }
+
+    private static boolean hasOutput(CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> fragments) {
+        long start = version.computeRecordStart();
+        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        return (recordEnd != null && recordEnd.end() > start)
+                || listOutputs(version, fragments).stream()
+                        .anyMatch(output ->
+                                Math.min(output.stableFrontier(), version.span().to()) > start);
     }
 
     /** Returns whether no stable output after {@code time} was delivered earlier. A restarted replica may have lost some, or its disk. */
