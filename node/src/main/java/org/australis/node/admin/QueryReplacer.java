@@ -124,8 +124,16 @@ final class QueryReplacer {
             CatalogDraft draft) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), candidate.plan(), draft);
+        CompletableFuture<Long> checkedRecordEnd = RecordReplicas.fetchStatuses(failed, statusFetcher)
+                .thenApply(outputs -> {
+                    long recordEnd = computeRecordEnd(QueryFailures.read(snapshot, failed), outputs);
+                    if (recordEnd != Timestamps.END && !(statement.options().start() instanceof StartOption.At)) {
+                        RecordReplicas.requireNoPendingOutput(failed, outputs, recordEnd);
+                    }
+                    return recordEnd;
+                });
         return extendToHeldInput(snapshot, failed, candidate.withStart(earliestStart))
-                .thenCombine(findRecordEnd(snapshot, failed), (extended, recordEnd) -> {
+                .thenCombine(checkedRecordEnd, (extended, recordEnd) -> {
                     if (recordEnd == Timestamps.END) {
                         return Optional.empty();
                     }
@@ -172,14 +180,19 @@ final class QueryReplacer {
             return CompletableFuture.completedFuture(Timestamps.END);
         }
         return RecordReplicas.fetchStatuses(version, statusFetcher)
-                .thenApply(outputs -> outputs.stream()
-                                        .filter(output -> output.hasStopped() && output.frontierFinal())
-                                        .count()
-                                == version.listOutputNodes().size()
-                        ? outputs.stream()
-                                .mapToLong(FragmentStatus::stableFrontier)
-                                .reduce(version.computeRecordStart(), Math::max)
-                        : failures.findRecordEnd());
+                .thenApply(outputs -> computeRecordEnd(failures, outputs));
+    }
+
+    private static long computeRecordEnd(QueryFailures failures, List<FragmentStatus> outputs) {
+        QueryEntry version = failures.query();
+        long finalCount = outputs.stream()
+                .filter(output -> output.hasStopped() && output.frontierFinal())
+                .count();
+        return finalCount == version.listOutputNodes().size()
+                ? outputs.stream()
+                        .mapToLong(FragmentStatus::stableFrontier)
+                        .reduce(version.computeRecordStart(), Math::max)
+                : failures.findRecordEnd();
     }
 
     /**

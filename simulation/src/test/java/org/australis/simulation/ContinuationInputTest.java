@@ -1,0 +1,47 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.australis.core.time.Timestamps.BEGINNING;
+import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.ScriptedCluster.READINGS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A continuation releases no input that the record of its failed version still needs. */
+class ContinuationInputTest extends FailingQueryFixture {
+    @Test
+    void recordThatIsBehindTheFailedStageGetsNoGap() {
+        script.createStream(READINGS, 2);
+        script.createQuery(
+                "q",
+                "regions = 'r2', replicas = 1, parallelism = 4",
+                PAIRS
+                        + " AND EXTRACT(SECOND FROM a.ts) + SIGN(a.amount + 1) = EXTRACT(SECOND FROM b.ts) + SIGN(b.amount + 1)");
+        List<String> recordNodes = listReplicas();
+        script.commitSegment(2, 0, 2);
+        // The burst at second 21 belongs to a partition that is not on the node of the record.
+        sendSeconds(21);
+        commitBurst();
+        script.cluster.executeSql(
+                REPLACEMENT.replace(" AS SELECT", " WITH (regions = 'r3', start = '1970-01-01 00:01:00') AS SELECT"));
+        outlastRetention();
+        recordNodes.forEach(node -> script.world.getProcess(node).crash());
+        script.commitSegment(2, 2, 10_000);
+        sendSeconds(20);
+        assertThat(script.showQueries()).anyMatch(row -> row.contains("failed"));
+
+        Throwable refusal = catchThrowable(() -> script.cluster.executeSql(REPLACEMENT));
+        recordNodes.forEach(node -> script.world.getProcess(node).restart());
+        sendSeconds(20);
+        script.cluster.executeSql(REPLACEMENT);
+        sendSeconds(20);
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(30 * SECOND);
+
+        assertThat(reader.getFailure()).isEmpty();
+        assertThat(reader.getStableRows().size()).isEqualTo(nextSecond + BURST_ROW_COUNT - 1);
+        assertThat(refusal).hasMessageContaining("no replica that answers has the record");
+    }
+}
