@@ -450,7 +450,8 @@ public final class QuerySubscription {
             fail(new AustralisException(
                     AustralisException.Code.NOT_FOUND,
                     "the record of query " + queryName
-                            + " has a gap, because every replica's copy is damaged; it is retained from "
+                            + " has a gap, because every replica's copy is damaged or missing, and could not be recomputed;"
+                            + " it is retained from "
                             + Timestamps.format(retainedFrom)));
         } else if (retainedFrom > frontier && canStartAt(retainedFrom)) {
             openFeed(description, retainedFrom);
