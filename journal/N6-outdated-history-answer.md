@@ -12,4 +12,4 @@ Status: fixed
 answer stays true until its release. Cost: if entries are lost everywhere, each set change keeps its predecessors until all of
 them have answered.
 
-**Test.** `HistoryLossTest.answerFromBeforeAHolderHadTheHistoryDoesNotReleaseIt`.
+**Test.** `HistoryLossTest.outdatedAnswerDoesNotCompleteTheHistory`.

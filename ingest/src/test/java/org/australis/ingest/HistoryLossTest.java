@@ -66,6 +66,40 @@ class HistoryLossTest {
     }
 
     @Test
+    void outdatedAnswerDoesNotCompleteTheHistory() {
+        SimulatedProcess third = startSlowCopy();
+        first.pause();
+        world.runUntil(() -> !cluster.getEntry().members().contains(first.getName()), 20 * SECOND);
+        String fourth = cluster.getEntry().members().stream()
+                .filter(node -> !node.equals(third.getName()))
+                .findFirst()
+                .orElseThrow();
+        second.restart();
+        world.runFor(15 * SECOND);
+        SimulatedNetwork.Split split = cluster.network.split(List.of(first.getName()), List.of(fourth));
+        // The fourth member asks nobody while its disk is nearly full, so the answers that it has grow old.
+        world.getProcess(fourth).getDisk().setCapacity(128 << 20);
+        // With free space, the first node would replace the fourth, since it is in the home region.
+        first.getDisk().setCapacity(48 << 20);
+        first.resume();
+        world.runUntil(() -> cluster.findView(third.getName()).getRetainedFrom() == BEGINNING, 120 * SECOND);
+        third.pause();
+        first.getEnvironment().storage().delete("ingest");
+        first.restart();
+        cluster.network.heal(split);
+        world.getProcess(fourth).getDisk().setCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+        world.runFor(40 * SECOND);
+        assertThat(cluster.getEntry().listHolders()).contains(third.getName());
+        // Any other incomplete member also prevents the release, so the holders alone do not show an outdated answer.
+        assertThat(Objects.requireNonNull(cluster.findMember(fourth)).isHistoryComplete())
+                .isFalse();
+
+        first.getDisk().setCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+        third.resume();
+        site.finishAndVerify();
+    }
+
+    @Test
     void copyCountsAsCompleteOnlyOnceItsLastChunkIsDurable() {
         Member member =
                 Objects.requireNonNull(cluster.findMember(startSlowCopy().getName()));
