@@ -33,9 +33,10 @@ class PausedAgentTest extends SingleNodeFixture {
             }
             try (FileChannel boundaryChannel = FileChannel.open(
                             Path.of(prefix + "v1.json.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                    FileLock _ = boundaryChannel.tryLock();
+                    FileLock boundaryLock = boundaryChannel.tryLock();
                     FileChannel listChannel = FileChannel.open(Path.of(prefix + "spools.v1"));
                     FileLock _ = listChannel.lock(0, Long.MAX_VALUE, true)) {
+                assertThat(boundaryLock).isNotNull();
                 // The limit begins at the bad row, so it excludes only the start of the JVM.
                 try (CommandProcess agent =
                         startCommand("ingest", "paused", writeFile("0,2,x", "1,2,20"), "--on-error=skip")) {
