@@ -1,0 +1,9 @@
+# N224: `latest` is in the future if the lookback exceeds the retained input
+
+Status: open
+
+- **Found by** the simulation: `soak 7320404 1 --chains`.
+- **Symptom.** With a `retention` of 5 s, a query with a 60 s frame that was created at 97 s started at 150 s.
+- **Cause.** `InputTimes.resolveStart` moves the start to the trim limit plus the lookback, so that the first frames are complete.
+- **Fix.** None was tried. Starting at once would give stable rows over incomplete frames, and a refusal would exclude the query for good. Tentative rows until the start would need an undo without stable rows.
+- **Test.** `LatestStartTest`, which is expected to fail.
