@@ -11,6 +11,8 @@ Known from [incomparable-versions](incomparable-versions.md). The stable record 
 | A replacement | The subscriber discarded its whole feed, and the replica that it then reached could lack that input. | It discards only what is beyond the boundary. | `HeldVersionsTest` |
 | The Python client reconnects | It undid all tentative rows. | It stores them in a temporary database. An earlier version stays until one is complete, or has all of its rows and lacks no other input. | `test_held_versions.py` |
 
+The docs of cc10a336 promised that undo of all rows. The client now undoes each span when it is replaced, which is an upgrade step.
+
 ## Open cases
 
 | Case | Cause |
