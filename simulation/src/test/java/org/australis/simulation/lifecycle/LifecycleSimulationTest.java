@@ -27,7 +27,7 @@ class LifecycleSimulationTest {
 
     @Test
     @ExpectedToFail(value = "N225", withExceptions = AssertionError.class)
-    void replacementOfAFailedQueryKeepsItsInputDuringAHistoryCopy() {
+    void replacementOfAFailedQueryLeavesNoGap() {
         recordsFollowFromTheAcknowledgedRowsAndTheReplies(7341804);
     }
 }
