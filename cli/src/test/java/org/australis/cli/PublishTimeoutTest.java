@@ -180,14 +180,14 @@ class PublishTimeoutTest extends SingleNodeFixture {
                 Files.readString(broker.getConfigFile()) + "max.request.size=800000\n");
         Object[] command = {"publish", "keyed", "--topic=large", "--changes", "--kafka-config", configFile};
         runCommand("ingest", "large", writeFile(rows), "--all-streams").assertSuccess();
-        // A row that is published while it is tentative has two records.
-        runCommand("export", "keyed", "--timeout=2m", "--until", "2027-01-01T00:00:01.119999001Z")
-                .assertSuccess();
         try (CommandProcess publisher = startCommand(command);
                 KafkaConsumer<String, String> consumer = broker.createConsumer("large")) {
-            for (int recordCount = 0;
-                    recordCount < rowCount;
-                    recordCount += consumer.poll(Duration.ofMillis(100)).count()) {
+            // A row that overtakes the backlog also has a tentative record.
+            int confirmedCount = 0;
+            while (confirmedCount < rowCount) {
+                for (var record : consumer.poll(Duration.ofMillis(100))) {
+                    confirmedCount += record.value().contains("\"confirmed\"") ? 1 : 0;
+                }
                 publisher.requireNoFailure();
             }
         }
