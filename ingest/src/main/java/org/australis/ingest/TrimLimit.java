@@ -1,5 +1,6 @@
 package org.australis.ingest;
 
+import org.australis.catalog.metadata.TrimSuspensionEntry;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
@@ -17,12 +18,17 @@ final class TrimLimit {
     /** A change makes a concurrent CREATE QUERY start again, so changes are rare. */
     private static final long MAX_CHANGE_INTERVAL_NANOS = 15 * Timestamps.SECOND;
 
+    /** Exceeds the duration of a statement. One whose suspension is deleted starts again. */
+    private static final long SUSPENSION_TIMEOUT_NANOS = 30 * Timestamps.SECOND;
+
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final String table;
     private final long changeIntervalNanos;
     private long lastLimit = Timestamps.BEGINNING;
     private long nextRequestNanos;
+private long suspensionVersion;
+private long suspensionDeadlineNanos;
 
     TrimLimit(Endpoint endpoint, Catalog catalog, String table, long retentionNanos) {
         this.endpoint = endpoint;
@@ -32,10 +38,17 @@ final class TrimLimit {
         nextRequestNanos = endpoint.monotonicNanos();
     }
 
-    /** Returns the current limit, and asks the catalog to raise it if it is below {@code requestedLimit}. */
+    /**
+     * Returns the current limit, and asks the catalog to raise it if it is below {@code requestedLimit}. Returns
+     * {@code Timestamps.BEGINNING} while the table has a {@link TrimSuspensionEntry}.
+     */
     long requestLimit(long requestedLimit) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        long limit = TrimLimitEntry.findLimit(snapshot, table);
+        if (snapshot.find(TrimSuspensionEntry.KIND, table) != null) {
+ expireSuspension(snapshot);
+ return Timestamps.BEGINNING;
+}
+long limit = TrimLimitEntry.findLimit(snapshot, table);
         long now = endpoint.monotonicNanos();
         if (limit != lastLimit) {
             lastLimit = limit;
@@ -48,11 +61,28 @@ final class TrimLimit {
             Transaction transaction = Transaction.create();
             transaction.requireUnchanged(snapshot, TrimLimitEntry.KIND, table);
             transaction.put(TrimLimitEntry.KIND, table, new TrimLimitEntry(requestedLimit));
-            Futures.addCallbacks(
-                    catalog.submit(transaction),
-                    _ -> {},
-                    error -> LOG.debug("Cannot raise the trim limit of table {}: {}", table, error.getMessage()));
-        }
+submitChange(transaction);
+}
         return limit;
+    }
+
+    private void expireSuspension(CatalogSnapshot snapshot) {
+        long version = snapshot.getEntryVersion(TrimSuspensionEntry.KIND, table);
+        long now = endpoint.monotonicNanos();
+        if (version != suspensionVersion) {
+            suspensionVersion = version;
+            suspensionDeadlineNanos = now + SUSPENSION_TIMEOUT_NANOS;
+        } else if (now >= suspensionDeadlineNanos) {
+            suspensionDeadlineNanos = now + changeIntervalNanos;
+            Transaction transaction = Transaction.create();
+            transaction.requireUnchanged(snapshot, TrimSuspensionEntry.KIND, table);
+            transaction.delete(TrimSuspensionEntry.KIND, table);
+            submitChange(transaction);
+        }
+    }
+
+    private void submitChange(Transaction transaction) {
+        Futures.addCallbacks(catalog.submit(transaction), _ -> {},
+                error -> LOG.debug("Cannot raise the trim limit of table {}: {}", table, error.getMessage()));
     }
 }

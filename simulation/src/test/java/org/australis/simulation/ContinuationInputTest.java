@@ -1,5 +1,7 @@
 package org.australis.simulation;
 
+import java.util.function.Consumer;
+import org.australis.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.australis.core.time.Timestamps.BEGINNING;
@@ -13,6 +15,15 @@ import org.junit.jupiter.api.Test;
 class ContinuationInputTest extends FailingQueryFixture {
     @Test
     void recordThatIsBehindTheFailedStageGetsNoGap() {
+        assertRecordHasNoGap(SimulatedProcess::crash);
+    }
+
+    @Test
+    void recordThatIsNotSyncedGetsNoGap() {
+        assertRecordHasNoGap(node -> node.getDisk().hangSyncs());
+    }
+
+    private void assertRecordHasNoGap(Consumer<SimulatedProcess> recordFault) {
         script.createStream(READINGS, 2);
         script.createQuery(
                 "q",
@@ -27,13 +38,18 @@ class ContinuationInputTest extends FailingQueryFixture {
         script.cluster.executeSql(
                 REPLACEMENT.replace(" AS SELECT", " WITH (regions = 'r3', start = '1970-01-01 00:01:00') AS SELECT"));
         outlastRetention();
-        recordNodes.forEach(node -> script.world.getProcess(node).crash());
+        recordNodes.forEach(node -> recordFault.accept(script.world.getProcess(node)));
         script.commitSegment(2, 2, 10_000);
         sendSeconds(20);
         assertThat(script.showQueries()).anyMatch(row -> row.contains("failed"));
 
         Throwable refusal = catchThrowable(() -> script.cluster.executeSql(REPLACEMENT));
-        recordNodes.forEach(node -> script.world.getProcess(node).restart());
+        for (String name : recordNodes) {
+ SimulatedProcess node = script.world.getProcess(name);
+ node.powerOff();
+ node.getDisk().releaseSyncs();
+ node.restart();
+}
         sendSeconds(20);
         script.cluster.executeSql(REPLACEMENT);
         sendSeconds(20);

@@ -1,5 +1,6 @@
 package org.australis.ingest.streams;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,9 +43,31 @@ public final class PartitionCaller {
     /** {@code entry} may be from the leader's catalog, which can be ahead of this node's copy. */
     private <Q, R> CompletableFuture<R> call(
             PartitionEntry entry, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        return call(entry.id(), () -> listMembers(entry), method, request, timeoutNanos);
+    }
+
+    private <Q, R> CompletableFuture<R> call(PartitionId id, Supplier<List<String>> members, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        startRound(entry, method, request, endpoint.monotonicNanos() + timeoutNanos, result);
+        startRound(id, members, method, request, endpoint.monotonicNanos() + timeoutNanos, result);
         return result;
+    }
+
+    private List<String> listMembers(PartitionEntry entry) {
+        PartitionEntry localEntry = catalog.getSnapshot().find(PartitionEntry.KIND, entry.id().toString());
+        return (localEntry != null && localEntry.supersedes(entry) ? localEntry : entry).members();
+    }
+
+    /**
+     * Returns the time from which every member of {@code partitions} has all rows after it has applied {@code minCatalogVersion},
+     * or {@code Timestamps.END} if one does not answer within the timeout.
+     */
+    public CompletableFuture<Long> fetchRetainedFrom(List<PartitionEntry> partitions, long minCatalogVersion, long timeoutNanos) {
+        return Futures.collectAll(partitions.stream()
+                        .flatMap(entry -> entry.members().stream().map(member -> call(entry.id(), () -> List.of(member),
+                                StreamMethods.GET_RETAINED_FROM, new StreamMethods.RetentionRequest(entry.id(), minCatalogVersion), timeoutNanos)))
+                        .toList())
+                .thenApply(times -> times.stream().reduce(Timestamps.BEGINNING, Math::max))
+                .exceptionally(_ -> Timestamps.END);
     }
 
     /** Commits the fence of a membership version in every partition of a table. */
@@ -79,15 +102,11 @@ public final class PartitionCaller {
     }
 
     private <Q, R> void startRound(
-            PartitionEntry entry, RpcMethod<Q, R> method, Q request, long deadlineNanos, CompletableFuture<R> result) {
-        PartitionId id = entry.id();
-        PartitionEntry localEntry = catalog.getSnapshot().find(PartitionEntry.KIND, id.toString());
-        List<String> members = (localEntry != null && localEntry.supersedes(entry) ? localEntry : entry).members();
+PartitionId id, Supplier<List<String>> members, RpcMethod<Q, R> method, Q request, long deadlineNanos, CompletableFuture<R> result) {
         long timeoutNanos = Math.min(ROUND_TIMEOUT_NANOS, deadlineNanos - endpoint.monotonicNanos());
         Futures.addCallbacks(
                 HedgedCall.start(
-                        endpoint.scheduler(),
-                        members,
+                        endpoint.scheduler(), members.get(),
                         endpoint.timeouts().failureTimeoutNanos(),
                         timeoutNanos,
                         node -> endpoint.rpc().call(node, method, request, ROUND_TIMEOUT_NANOS)),
@@ -96,7 +115,7 @@ public final class PartitionCaller {
                     if (error.code() != AustralisException.Code.UNAVAILABLE) {
                         result.completeExceptionally(error);
                     } else if (endpoint.monotonicNanos() < deadlineNanos) {
-                        startRound(entry, method, request, deadlineNanos, result);
+                        startRound(id, members, method, request, deadlineNanos, result);
                     } else {
                         result.completeExceptionally(new AustralisException(
                                 error.code(), "ingest partition " + id + " is unavailable: " + error.getMessage()));

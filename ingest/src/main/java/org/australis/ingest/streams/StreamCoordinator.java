@@ -74,8 +74,15 @@ public final class StreamCoordinator {
         }
         return CompletableFuture.completedFuture(new StreamMethods.Description(
                 SiteTimes.computeLatest(store.getLogged(), clockTime),
-                store.getView().getRetainedFrom(),
                 statuses));
+    }
+
+    public CompletableFuture<Long> getRetainedFrom(StreamMethods.RetentionRequest request, long catalogVersion) {
+        requireCopy();
+        if (catalogVersion < request.minCatalogVersion()) {
+            throw createUnavailableError("the node has not applied catalog version " + request.minCatalogVersion());
+        }
+        return CompletableFuture.completedFuture(store.getView().getRetainedFrom());
     }
 
     public CompletableFuture<StreamMethods.Boundaries> getBoundaries() {

@@ -20,6 +20,10 @@ public final class StreamMethods {
     public static final RpcMethod<PartitionId, Boundaries> GET_BOUNDARIES =
             new RpcMethod<>("ingest_get_boundaries", PartitionId.class, Boundaries.class);
 
+    /** Any member answers with the time from which it has all rows. */
+    public static final RpcMethod<RetentionRequest, Long> GET_RETAINED_FROM =
+            new RpcMethod<>("ingest_get_retained_from", RetentionRequest.class, Long.class);
+
     /** Succeeds where {@link #FENCE} would, but logs nothing. */
     public static final RpcMethod<PartitionId, Boolean> PROBE_FENCE =
             new RpcMethod<>("ingest_probe_fence", PartitionId.class, Boolean.class);
@@ -42,8 +46,11 @@ public final class StreamMethods {
     /** The request of {@link #DESCRIBE}. */
     public record DescribeRequest(PartitionId id, boolean includeStreams) {}
 
-    /** One member's view of a partition. It has all rows from {@code retainedFrom} on. */
-    public record Description(SiteTimes latest, long retainedFrom, List<ClusterStatus.StreamStatus> streams) {}
+    /** The request of {@link #GET_RETAINED_FROM}. It fails with UNAVAILABLE at a node that has not applied {@code minCatalogVersion}. */
+    public record RetentionRequest(PartitionId id, long minCatalogVersion) {}
+
+    /** One member's view of a partition. */
+    public record Description(SiteTimes latest, List<ClusterStatus.StreamStatus> streams) {}
 
     /**
      * What paused streams follow.

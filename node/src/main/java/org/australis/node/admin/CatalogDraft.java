@@ -89,6 +89,12 @@ final class CatalogDraft implements SqlCatalog {
         applyChange(kind, name, change);
     }
 
+    /** Deletes an entry that was committed after this draft began. The transaction fails if it has changed since {@code snapshot}. */
+    void deleteLaterEntry(CatalogSnapshot snapshot, CatalogKind<?> kind, String name) {
+        transaction.requireUnchanged(snapshot, kind, name);
+        transaction.delete(kind, name);
+    }
+
     /** Lets the failed replicas of a query's version run again. Returns the number of deleted entries. */
     int deleteFailures(QueryEntry version) {
         List<FailureEntry> entries = QueryFailures.read(state, version).entries();

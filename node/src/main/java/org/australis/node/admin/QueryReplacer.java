@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.australis.catalog.Catalog;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -38,19 +38,21 @@ final class QueryReplacer {
             String versionName, String failedName, QueryEntry candidate, long recordEnd, long requestedBoundary) {}
 
     private final Endpoint endpoint;
-    private final Catalog catalog;
+    private final ReplicatedCatalog catalog;
     private final PartitionCaller caller;
+ private final ExpiredInput expiredInput;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
 
     /** {@code statusFetcher} returns the fragments of a node. */
     QueryReplacer(
             Endpoint endpoint,
-            Catalog catalog,
+            ReplicatedCatalog catalog,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.statusFetcher = statusFetcher;
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.caller = new PartitionCaller(endpoint, catalog);
+ this.expiredInput = new ExpiredInput(endpoint.scheduler(), catalog, caller);
     }
 
     /** Returns the statement's message. Planning comes first, since a fence delays all stable output of its tables. */
@@ -60,12 +62,8 @@ final class QueryReplacer {
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
-                .thenCompose(candidate -> planContinuations(statement, oldVersion, candidate, draft)
-                        .thenCompose(continuations -> replaceLatestVersion(statement, oldVersion, candidate, draft)
-                                .thenApply(boundary -> {
-                                    continuations.forEach(continuation -> putContinuation(draft, continuation));
-                                    return boundary;
-                                })))
+                .thenCompose(candidate -> reserveStartAfterFailure(draft, oldVersion, candidate)
+ .thenCompose(start -> replaceVersions(statement, oldVersion, candidate, start, draft)))
                 .thenApply(boundary -> {
                     // The old version runs again up to the boundary, which makes its record durable.
                     draft.deleteFailures(oldVersion);
@@ -73,17 +71,26 @@ final class QueryReplacer {
                 });
     }
 
+    private CompletableFuture<Long> replaceVersions(
+            Statement.CreateQuery statement, QueryEntry latest, QueryEntry planned, long startAfterFailure, CatalogDraft draft) {
+        QueryEntry successor = hasFailed(draft.getSnapshot(), latest) && !(statement.options().start() instanceof StartOption.At)
+                ? planned.withStart(startAfterFailure) : planned;
+        return planContinuations(statement, latest, planned, startAfterFailure, draft)
+                .thenCompose(continuations -> replaceLatestVersion(statement, latest, successor, draft)
+                        .thenApply(boundary -> {
+                            continuations.forEach(continuation -> putContinuation(draft, continuation));
+                            return boundary;
+                        }));
+    }
+
     private CompletableFuture<Long> replaceLatestVersion(
-            Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry planned, CatalogDraft draft) {
-        return (statement.options().start() instanceof StartOption.At
-                        ? CompletableFuture.completedFuture(planned)
-                        : extendToHeldInput(draft.getSnapshot(), oldVersion, planned))
-                .thenCompose(candidate -> Futures.prefixError(
-                        findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
-                            requireNoGap(statement, draft.getSnapshot(), oldVersion, candidate, recordEnd);
-                            return putVersions(draft, oldVersion, candidate, recordEnd, true);
-                        }),
-                        statement.position().toString()));
+            Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, CatalogDraft draft) {
+        return Futures.prefixError(
+                findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
+                    requireNoGap(statement, draft, oldVersion, candidate, recordEnd);
+                    return putVersions(draft, oldVersion, candidate, recordEnd, true);
+                }),
+                statement.position().toString());
     }
 
     /** Does nothing if the failed version has been cancelled, or if only the statement's start excludes the new SQL from its span. */
@@ -101,15 +108,14 @@ final class QueryReplacer {
 
     /** Plans to give the rest of the span of each replaced version that has failed to the SQL of {@code candidate}. */
     private CompletableFuture<List<Continuation>> planContinuations(
-            Statement.CreateQuery statement, QueryEntry latest, QueryEntry candidate, CatalogDraft draft) {
+            Statement.CreateQuery statement, QueryEntry latest, QueryEntry candidate, long earliestStart, CatalogDraft draft) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         return Futures.collectAll(latest.listVersions(snapshot).stream()
                         .filter(version -> version.id() != latest.id())
                         .flatMap(version -> Stream.concat(
                                         Stream.of(version), version.listUnfinishedContinuations(snapshot).stream())
-                                .filter(entry ->
-                                        QueryFailures.read(snapshot, entry).findQueryFailure() != null)
-                                .map(failed -> planContinuation(statement, version, failed, candidate, draft)))
+                                .filter(entry -> hasFailed(snapshot, entry))
+                                .map(failed -> planContinuation(statement, version, failed, candidate, earliestStart, draft)))
                         .toList())
                 .thenApply(continuations ->
                         continuations.stream().flatMap(Optional::stream).toList());
@@ -121,23 +127,17 @@ final class QueryReplacer {
             QueryEntry version,
             QueryEntry failed,
             QueryEntry candidate,
-            CatalogDraft draft) {
-        CatalogSnapshot snapshot = draft.getSnapshot();
-        long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), candidate.plan(), draft);
-        CompletableFuture<Long> checkedRecordEnd = RecordReplicas.fetchStatuses(failed, statusFetcher)
-                .thenApply(outputs -> {
-                    long recordEnd = computeRecordEnd(QueryFailures.read(snapshot, failed), outputs);
-                    if (recordEnd != Timestamps.END && !(statement.options().start() instanceof StartOption.At)) {
-                        RecordReplicas.requireNoPendingOutput(failed, outputs, recordEnd);
-                    }
-                    return recordEnd;
-                });
-        return extendToHeldInput(snapshot, failed, candidate.withStart(earliestStart))
-                .thenCombine(checkedRecordEnd, (extended, recordEnd) -> {
-                    if (recordEnd == Timestamps.END) {
-                        return Optional.empty();
-                    }
-                    requireNoGap(statement, snapshot, failed, extended, recordEnd);
+long earliestStart, CatalogDraft draft) {
+        QueryEntry extended = candidate.withStart(earliestStart);
+        return RecordReplicas.fetchStatuses(failed, statusFetcher).thenApply(outputs -> {
+            long recordEnd = computeRecordEnd(QueryFailures.read(draft.getSnapshot(), failed), outputs);
+            if (recordEnd == Timestamps.END) {
+                return Optional.empty();
+            }
+            if (!(statement.options().start() instanceof StartOption.At)) {
+                RecordReplicas.requireNoPendingOutput(failed, outputs, recordEnd);
+            }
+            requireNoGap(statement, draft, failed, extended, recordEnd);
                     long requestedBoundary = statement.options().start() instanceof StartOption.At
                             ? VersionPlanner.computeEarliestBoundary(version, candidate.plan(), candidate.start())
                             : Timestamps.BEGINNING;
@@ -154,7 +154,7 @@ final class QueryReplacer {
                 oldVersion.sql(),
                 plan,
                 oldVersion.keyColumns(),
-                new InputTimes().resolveStart(new StartOption.Earliest(), plan, draft),
+                resolveEarliestStart(draft, plan),
                 oldVersion.maxDelayNanos(),
                 oldVersion.retentionNanos(),
                 false,
@@ -195,55 +195,27 @@ final class QueryReplacer {
                 : failures.findRecordEnd();
     }
 
-    /**
-     * Returns {@code candidate} with the earliest start that its partitions can serve. A version that failed in a backlog holds input
-     * before the trim limit, and its replacement holds that input from the same catalog version on.
-     */
-    private CompletableFuture<QueryEntry> extendToHeldInput(
-            CatalogSnapshot snapshot, QueryEntry oldVersion, QueryEntry candidate) {
-        if (candidate.start() <= oldVersion.start()
-                || QueryFailures.read(snapshot, oldVersion).findQueryFailure() == null) {
-            return CompletableFuture.completedFuture(candidate);
-        }
-        return endpoint.scheduler()
-                .offload(() -> listReadPartitions(snapshot, candidate))
-                .thenCompose(partitions -> caller.describePartitions(partitions, false, NodeProbe.TIMEOUT_NANOS)
-                        .thenApply(descriptions -> {
-                            long retainedFrom = descriptions.stream()
-                                    .mapToLong(StreamMethods.Description::retainedFrom)
-                                    .reduce(Timestamps.BEGINNING, Math::max);
-                            long start = Timestamps.add(
-                                    retainedFrom, candidate.plan().startLookback());
-                            return descriptions.size() == partitions.size() && start < candidate.start()
-                                    ? candidate.withStart(start)
-                                    : candidate;
-                        }));
+    /** Returns the earliest start of {@code candidate} as the successor of a failed version, which may be behind the trim limit. */
+    private CompletableFuture<Long> reserveStartAfterFailure(CatalogDraft draft, QueryEntry latest, QueryEntry candidate) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        long start = resolveEarliestStart(draft, candidate.plan());
+        return latest.listProducers(snapshot).stream().anyMatch(producer -> start > producer.start() && hasFailed(snapshot, producer))
+                ? expiredInput.reserveEarliestStart(draft, candidate).thenApply(reservedStart -> Math.min(start, reservedStart))
+                : CompletableFuture.completedFuture(start);
     }
 
-    private static List<PartitionEntry> listReadPartitions(CatalogSnapshot snapshot, QueryEntry query) {
-        QueryStreams streams = QueryStreams.find(snapshot, query);
-        return snapshot.list(PartitionEntry.KIND).stream()
-                .filter(partition -> IntStream.range(0, query.scans().size())
-                        .anyMatch(scan -> query.plan()
-                                        .scans()
-                                        .get(scan)
-                                        .table()
-                                        .equals(partition.id().table())
-                                && streams.scans()
-                                                .get(scan)
-                                                .findStart(partition.id().region())
-                                        != Timestamps.END))
-                .toList();
+    private static long resolveEarliestStart(CatalogDraft draft, QueryPlan plan) {
+        return new InputTimes().resolveStart(new StartOption.Earliest(), plan, draft);
+    }
+
+    private static boolean hasFailed(CatalogSnapshot snapshot, QueryEntry version) {
+        return QueryFailures.read(snapshot, version).findQueryFailure() != null;
     }
 
     /** A version that can be resumed is replaced after the end of its record only if the statement gives a start. */
     private static void requireNoGap(
             Statement.CreateQuery statement,
-            CatalogSnapshot snapshot,
-            QueryEntry oldVersion,
-            QueryEntry candidate,
-            long recordEnd) {
-        FailureEntry failure = QueryFailures.read(snapshot, oldVersion).findQueryFailure();
+            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long recordEnd) { FailureEntry failure = QueryFailures.read(draft.getSnapshot(), oldVersion).findQueryFailure();
         long boundary = VersionPlanner.computeEarliestBoundary(oldVersion, candidate.plan(), candidate.start());
         if (boundary > recordEnd
                 && failure != null
@@ -253,8 +225,8 @@ final class QueryReplacer {
                     AustralisException.Code.CONFLICT,
                     "the record of query " + oldVersion.name() + " ends at " + Timestamps.format(recordEnd)
                             + ", but the retained input lets the new SQL begin only at " + Timestamps.format(boundary)
-                            + "; resume the query first, or accept the gap with start = '"
-                            + Timestamps.format(candidate.start()) + "'");
+                            + "; repeat the statement if an ingest member is down or copying, resume the query first,"
+ + " or accept the gap with start = '" + Timestamps.format(resolveEarliestStart(draft, candidate.plan())) + "'");
         }
     }
 

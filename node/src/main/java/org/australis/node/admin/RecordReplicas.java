@@ -27,11 +27,11 @@ final class RecordReplicas {
                         .toList());
     }
 
-    /** Throws CONFLICT if none of {@code outputs} has reached {@code recordEnd}, so that {@code version} still needs its input. */
+    /** Throws CONFLICT if none of {@code outputs} is durable up to {@code recordEnd}, so that {@code version} still needs its input. */
     static void requireNoPendingOutput(QueryEntry version, List<FragmentStatus> outputs, long recordEnd) {
         long end = Math.min(recordEnd, version.span().to());
         long frontier = outputs.stream()
-                .mapToLong(FragmentStatus::stableFrontier)
+                .mapToLong(FragmentStatus::checkpointTime)
                 .reduce(version.computeRecordStart(), Math::max);
         if (frontier < end) {
             throw new AustralisException(

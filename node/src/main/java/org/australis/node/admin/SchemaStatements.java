@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.australis.catalog.Catalog;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.config.ClusterConfig;
@@ -29,7 +29,7 @@ final class SchemaStatements {
 
     SchemaStatements(
             Endpoint endpoint,
-            Catalog catalog,
+            ReplicatedCatalog catalog,
             DraftCommitter committer,
             StreamAdministration streams,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {

@@ -25,9 +25,4 @@ class LifecycleSimulationTest {
                 .contains("created query audit_markers", "created query audit_readings");
     }
 
-    @Test
-    @ExpectedToFail(value = "N225", withExceptions = AssertionError.class)
-    void replacementOfAFailedQueryLeavesNoGap() {
-        recordsFollowFromTheAcknowledgedRowsAndTheReplies(7341804);
-    }
 }
