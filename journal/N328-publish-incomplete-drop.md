@@ -8,6 +8,6 @@ Found by a model that read the code. It was not reproduced on a cluster.
 
 **Fix.** Only "query NAME was dropped" does.
 
-A query that failed before `DROP QUERY` gives 0 too, as the readers tester, a model, saw. The drop ends its record at the failure, and that record has every row that was delivered.
+A query that failed before `DROP QUERY` still gave 0; see [N380](N380-drop-hides-failure.md).
 
 **Test.** `KafkaPublisherTest`.

@@ -14,7 +14,7 @@ DESCRIPTION = {"id": 1, "first_id": 1, "name": "q", "columns": COLUMNS, "key": [
 ROW = {"id": "1", "time": START, "values": {"n": 7}}
 MISSING_BY_STATE = {"lacks_input": [{"table": "t"}], "lacks_replica": [{"fragment": "q/stage-1"}]}
 
-NodeState = Literal["healthy", "paused", "lacks_input", "lacks_replica"]
+NodeState = Literal["healthy", "paused", "lacks_input", "lacks_replica", "has_failed_query"]
 
 
 class FakeNode(ThreadingHTTPServer):
@@ -49,6 +49,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         elif self.path.endswith("/status"):
             frontiers = dict.fromkeys(["stable_frontier", "live_frontier"], START if missing else FRONTIER)
             fragments = [] if self.server.state == "lacks_replica" else [{"stage": 0}]
+            if self.server.state == "has_failed_query":
+                status["record_failure"] = "memory quota exceeded"
             self.write_chunk(
                 {"queries": [status | frontiers | {"ended": False, "stages": [{}], "fragments": fragments}]}
             )

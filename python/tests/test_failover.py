@@ -3,7 +3,7 @@
 import itertools
 
 import pytest
-from fake_node import START, NodeState, run_fake_nodes
+from fake_node import FRONTIER, START, NodeState, run_fake_nodes
 
 from australis import AustralisError, Client, Stable, Status
 
@@ -52,6 +52,14 @@ def test_record_without_a_reachable_replica_is_an_error() -> None:
         pytest.raises(AustralisError, match="no replica of the record"),
     ):
         client.read_dataframe("q")
+
+
+def test_record_that_ends_at_a_failure_reports_it() -> None:
+    with run_fake_nodes("has_failed_query") as urls, Client(urls, "token") as client:
+        with pytest.warns(RuntimeWarning, match="memory quota"):
+            assert client.read_dataframe("q")["n"].tolist() == [7]
+        with pytest.raises(AustralisError, match="memory quota"):
+            client.read_dataframe("q", start=FRONTIER)
 
 
 def test_span_before_the_start_of_the_query_ends() -> None:

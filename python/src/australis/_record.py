@@ -1,5 +1,6 @@
 """Reads the stable record into pandas and astropy."""
 
+import warnings
 from typing import TYPE_CHECKING
 
 import pandas as pd
@@ -17,7 +18,7 @@ if TYPE_CHECKING:
 _CHUNK_ROW_COUNT = 16_384
 
 
-def fetch_stable_frontier(transport: Transport, query: str) -> int:
+def fetch_stable_frontier(transport: Transport, query: str, start: int) -> int:
     """Return the end of the record, or raise `unavailable` if no replica reports it."""
 
     def require_replica(response: JsonObject) -> None:
@@ -26,7 +27,13 @@ def fetch_stable_frontier(transport: Transport, query: str) -> int:
             raise AustralisError("unavailable", f"no replica of the record of query {query!r} is reachable")
 
     [status] = transport.request_json(f"{format_query_path(query)}/status", validate_result=require_replica)["queries"]
-    return END if status["ended"] else convert_to_nanoseconds(status["stable_frontier"], BEGINNING)
+    frontier = END if status["ended"] else convert_to_nanoseconds(status["stable_frontier"], BEGINNING)
+    if failure := status.get("record_failure"):
+        message = f"no output from {status['stable_frontier'] or 'the start'} on: {failure}"
+        if start >= frontier:
+            raise AustralisError("conflict", message)
+        warnings.warn(message, RuntimeWarning, stacklevel=3)
+    return frontier
 
 
 def read_stable_frame(transport: Transport, query: QueryDescription, start: int, until: int) -> pd.DataFrame:

@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import java.util.Comparator;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -107,7 +108,7 @@ final class ExportCommand implements Callable<Integer> {
             if (compare) {
                 compareReplicas(stableRecord, client.listRecordNodes(query));
             } else {
-                long end = until != null ? until : stableRecord.fetchFrontier(node);
+                long end = until != null ? until : resolveEnd(stableRecord.fetchFrontier(node));
                 spec.commandLine()
                         .getOut()
                         .println(
@@ -119,14 +120,23 @@ final class ExportCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** Returns the default of {@code --until}. Throws CONFLICT if a failure ends the record at or before {@code --from}. */
+    private long resolveEnd(StableRecord.Frontier frontier) {
+        if (!frontier.failure().isEmpty()) {
+            String message = "no output from " + Timestamps.format(frontier.time()) + " on: " + frontier.failure();
+            if (from >= frontier.time()) {
+                throw new AustralisException(AustralisException.Code.CONFLICT, message);
+            }
+            spec.commandLine().getErr().println("warning: " + message);
+        }
+        return frontier.time();
+    }
+
     /** Replicas trim independently, so the span is narrowed to what all of them retain. */
     private void compareReplicas(StableRecord stableRecord, List<String> nodes) throws IOException {
-        long end = Objects.requireNonNullElse(
-                until,
-                stableRecord.getQuery().outputNodes().stream()
-                        .mapToLong(stableRecord::fetchFrontier)
-                        .min()
-                        .orElseThrow());
+StableRecord.Frontier frontier = stableRecord.getQuery().outputNodes().stream().map(stableRecord::fetchFrontier)
+ .min(Comparator.comparingLong(StableRecord.Frontier::time)).orElseThrow();
+long end = until != null ? until : resolveEnd(frontier);
         Map<String, RecordDigest> digests = new TreeMap<>();
         do {
             for (String replica : nodes) {

@@ -660,7 +660,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (query.hasIncompleteDrain() || getLoggedFrontier() < query.findOutputEnd()) {
             return "query " + name + " failed at the end of its record, and was dropped";
         }
-        // An earlier release stored no end, so another replica may have more of the record.
+        if (query.hasFailedBeforeDrop()) {
+ return FeedReceiver.describeDropAfterFailure(name);
+}
+// An earlier release stored no end, so another replica may have more of the record.
         boolean isEndKnown = query.holdsInput() || query.findReleasedEnd() != Timestamps.BEGINNING;
         return (isEndKnown ? "" : "the record ends, because ") + FeedReceiver.describeCompleteDrop(name);
     }

@@ -35,6 +35,11 @@ public record DrainEntry(
         return Objects.requireNonNullElse(maxEnd, Timestamps.END);
     }
 
+    /** Returns whether the query had failed at {@code maxEnd}, so that the drain computes nothing for the input after it. */
+    public boolean endsAtFailure() {
+        return resolveMaxEnd() != Timestamps.END;
+    }
+
     public DrainEntry withFinalEnd(long finalEnd) {
         return new DrainEntry(queryId, finalEnd, true, false, maxEnd);
     }

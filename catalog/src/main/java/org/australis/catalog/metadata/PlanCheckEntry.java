@@ -30,7 +30,7 @@ public record PlanCheckEntry(int plannerVersion, String problem, boolean isRepla
         }
         for (QueryEntry version : query.listVersions(snapshot)) {
             PlanCheckEntry check = find(snapshot, version);
-            if (check != null && !check.problem().isEmpty() && !version.dropped()) {
+            if (check != null && !check.problem().isEmpty() && !version.dropped() && !version.hasEmptySpan()) {
                 return version.id() == query.id()
                         ? check.problem()
                         : "its rows before " + Timestamps.format(version.span().to())

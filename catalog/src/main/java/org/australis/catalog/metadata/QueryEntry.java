@@ -141,6 +141,11 @@ public record QueryEntry(
         return Math.max(start, span.from());
     }
 
+    /** Returns whether this version was replaced at or before its start, so that it has no output. */
+    public boolean hasEmptySpan() {
+        return span.to() <= computeRecordStart();
+    }
+
     /** Returns the time at which the feed of a step begins. */
     public long computeInputStart(QueryPlan.StageInput step) {
         return Math.max(plan.computeInputStart(step, start), span.inputFrom());

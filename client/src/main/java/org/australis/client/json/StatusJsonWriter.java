@@ -91,7 +91,8 @@ public final class StatusJsonWriter {
         writeCorrection(query.findCorrection());
         writeBlockers(query.blockers());
         generator.writeNumberField("scan_error_count", query.scanErrorCount());
-        generator.writeStringField("plan_problem", query.planProblem());
+        generator.writeStringField("record_failure", query.recordFailure());
+generator.writeStringField("plan_problem", query.planProblem());
         generator.writeObjectField("stages", query.stages());
         generator.writeArrayFieldStart("fragments");
         for (FragmentStatus fragment : query.fragments()) {

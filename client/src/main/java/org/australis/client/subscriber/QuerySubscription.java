@@ -1,5 +1,6 @@
 package org.australis.client.subscriber;
 
+import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
@@ -200,7 +201,7 @@ public final class QuerySubscription {
         }
         long frontier = feed.getStableFrontier();
         for (AdminMethods.FailedSpan span : described.failedSpans()) {
-            if (span.from() <= frontier && frontier < span.to()) {
+            if (span.from() <= frontier && frontier < span.to() && (span.isContinuation() || (receiver != null && receiver.hasEndedWith(span.reason())))) {
                 fail(new AustralisException(AustralisException.Code.CONFLICT, span.reason()));
             }
         }
@@ -438,8 +439,9 @@ public final class QuerySubscription {
         long frontier = currentFeed.getStableFrontier();
         updateStall();
         deliverEvents();
-        String dropReason = FeedReceiver.describeCompleteDrop(queryName.toLowerCase(Locale.ROOT));
-        String failure = current.hasEndedWith(dropReason) ? dropReason : current.findFailure();
+String name = queryName.toLowerCase(Locale.ROOT);
+String failure = Stream.of(FeedReceiver.describeCompleteDrop(name), FeedReceiver.describeDropAfterFailure(name))
+ .filter(current::hasEndedWith).findFirst().orElse(current.findFailure());
         long retainedFrom = Math.max(current.findRetainedFrom(), description.start());
         if (paused || frontier >= current.getSpanEnd()) {
             return;

@@ -29,6 +29,13 @@ public final class StableRecord {
         void writeRows(Batch rows) throws IOException;
     }
 
+    /**
+     * The end of the stable record.
+     *
+     * @param failure why the query has no output after {@code time}, or empty if it has not failed
+     */
+    public record Frontier(long time, String failure) {}
+
     /** Reading fails after {@code timeout} without a stable span. */
     public StableRecord(AustralisClient client, String queryName, Duration timeout) {
         this.client = client;
@@ -41,7 +48,7 @@ public final class StableRecord {
     }
 
     /** Returns the stable frontier of the replica on {@code node}, or of the most advanced replica if that is null. */
-    public long fetchFrontier(@Nullable String node) {
+    public Frontier fetchFrontier(@Nullable String node) {
         if (node != null && !query.outputNodes().contains(node)) {
             throw AustralisException.invalid(
                     "node " + Values.quoteText(node) + " has no replica of the record of query " + query.name()
@@ -51,8 +58,7 @@ public final class StableRecord {
         if (!status.recordReachable()) {
             throw createUnreachableError(node);
         }
-        return node == null
-                ? status.stableFrontier()
+        long time = node == null ? status.stableFrontier()
                 : status.fragments().stream()
                         .filter(replica -> replica.queryId() == query.id()
                                 && replica.stage() == query.outputStage()
@@ -60,6 +66,7 @@ public final class StableRecord {
                         .mapToLong(replica -> Math.min(replica.stableFrontier(), status.stableFrontier()))
                         .max()
                         .orElseThrow(() -> createUnreachableError(node));
+return new Frontier(time, status.recordFailure());
     }
 
     /** Waits up to the timeout while the replicas that answer recompute output that they have lost. */

@@ -257,6 +257,11 @@ public final class FeedReceiver {
         return "query " + queryName + " was dropped";
     }
 
+    /** As {@link #describeCompleteDrop}, for a record that ends at an earlier failure. */
+    public static String describeDropAfterFailure(String queryName) {
+        return "the record ends at the failure of query " + queryName + ", after which it was dropped";
+    }
+
     /** Returns the earliest time that the responsive replicas can serve, as far as their refusals have shown. */
     public long findRetainedFrom() {
         return selector.getUpstreams().stream()

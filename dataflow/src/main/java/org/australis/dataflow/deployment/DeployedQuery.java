@@ -119,10 +119,14 @@ public final class DeployedQuery {
                 && !entry.listUnfinishedContinuations(catalog.getSnapshot()).isEmpty();
     }
 
-    /** Returns whether the version failed in its drain, before the time up to which it may have delivered output. */
+    /** See {@link RecordEndEntry#hasFailedBeforeDrop}. */
+    public boolean hasFailedBeforeDrop() {
+        return RecordEndEntry.hasFailedBeforeDrop(catalog.getSnapshot(), entry);
+    }
+
+    /** See {@link RecordEndEntry#hasIncompleteDrain}. */
     public boolean hasIncompleteDrain() {
-        RecordEndEntry recordEnd = RecordEndEntry.find(catalog.getSnapshot(), entry);
-        return recordEnd != null && recordEnd.end() < recordEnd.maxEnd();
+        return RecordEndEntry.hasIncompleteDrain(catalog.getSnapshot(), entry);
     }
 
     /** Returns whether this version is replaced, and the drain of it or of a later version has no final end yet. */

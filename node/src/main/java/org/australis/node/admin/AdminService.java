@@ -228,17 +228,17 @@ public final class AdminService {
                 .toList();
     }
 
-    /** Subscribers have no session with the replicas of a continuation, so they get its failure from the catalog. */
+    /** Subscribers have no session with the replicas of a continuation, or with one that is down, so they get the failure from the catalog. */
     private static List<AdminMethods.FailedSpan> listFailedSpans(CatalogSnapshot snapshot, QueryEntry query) {
         List<AdminMethods.FailedSpan> spans = new ArrayList<>();
         for (QueryEntry producer : query.listProducers(snapshot)) {
             QueryFailures failures = QueryFailures.read(snapshot, producer);
             FailureEntry failure = failures.findQueryFailure();
-            if (producer.isRepair() && failure != null) {
+            if (failure != null) {
                 spans.add(new AdminMethods.FailedSpan(
                         Math.max(producer.computeRecordStart(), failures.findFailedFrontier()),
                         producer.span().to(),
-                        failure.reason()));
+                        failure.reason(), producer.isRepair()));
             }
         }
         return spans;

@@ -1,5 +1,8 @@
 package org.australis.node.admin;
 
+import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.QueryFailures;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,8 +20,9 @@ import org.australis.protocol.admin.ClusterStatus.StreamStatus;
  * The end of the contiguous stable record of a query. It passes a permanent gap, which is an error for a reader.
  *
  * @param isKnown false if output after {@code time} may have been delivered, by a replica that has not answered or has lost it
+ * @param failure the failure of the version at {@code time}, or empty
  */
-record RecordFrontier(long time, boolean isKnown) {
+record RecordFrontier(long time, boolean isKnown, String failure) {
     /** {@code versions} is oldest first, and {@code fragments} may include those of other queries. */
     static RecordFrontier computeFrontier(
             CatalogSnapshot snapshot,
@@ -38,10 +42,19 @@ record RecordFrontier(long time, boolean isKnown) {
                     && versions.subList(versions.indexOf(version) + 1, versions.size()).stream()
                             .anyMatch(later -> hasOutput(snapshot, later, fragments));
             if (time < version.span().to() && !precedesLaterOutput) {
-                return new RecordFrontier(time, includesDeliveredOutput(snapshot, version, outputs, streams, time));
-            }
+                return new RecordFrontier(time, includesDeliveredOutput(snapshot, version, outputs, streams, time), describeFailure(snapshot, version)); }
         }
-        return new RecordFrontier(Timestamps.END, true);
+        return new RecordFrontier(Timestamps.END, true, "");
+    }
+
+    private static String describeFailure(CatalogSnapshot snapshot, QueryEntry version) { FailureEntry failure = QueryFailures.read(snapshot, version).findQueryFailure();
+        // A lost state is recomputed without a statement.
+        if (failure != null && failure.cause() != FailureEntry.Cause.STATE_LOST) {
+            return failure.reason();
+        }
+        return RecordEndEntry.hasFailedBeforeDrop(snapshot, version) || RecordEndEntry.hasIncompleteDrain(snapshot, version)
+                ? FeedReceiver.describeDropAfterFailure(version.resolveQueryName())
+                : "";
     }
 
     private static List<FragmentStatus> listOutputs(QueryEntry version, List<FragmentStatus> fragments) {

@@ -42,7 +42,7 @@ final class ScheduledVersions {
     }
 
     private static boolean hasNoOutput(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
-        return version.span().to() <= version.computeRecordStart()
+        return version.hasEmptySpan()
                 || (!version.dropped() && QueryFence.hasEmptyScan(snapshot, version))
                 || (isFenced(snapshot, version, fence)
                         && fence.computeBoundary(snapshot, version) <= version.computeRecordStart());

@@ -83,10 +83,7 @@ public final class VersionCleaner {
         }
         if (!version.dropped()
                 && version.span().to() != Timestamps.END
-                && outputs.stream()
-                                .filter(output -> DrainPlanner.isDurable(version, output, Timestamps.END))
-                                .count()
-                        == version.listOutputNodes().size()) {
+                && (version.hasEmptySpan() || outputs.stream() .filter(output -> DrainPlanner.isDurable(version, output, Timestamps.END)) .count() == version.listOutputNodes().size())) {
             transaction.put(QueryEntry.KIND, version.name(), version.markDropped());
             transaction.put(
                     RecordEndEntry.KIND,
@@ -107,7 +104,7 @@ public final class VersionCleaner {
                     RecordEndEntry.KIND,
                     name,
                     new RecordEndEntry(
-                            end, end, Collections.nCopies(version.scans().size(), 0)));
+                            end, end, Collections.nCopies(version.scans().size(), 0), false));
         }
         // A subscriber's lease may reach only one replica.
         if (!outputs.isEmpty() && outputs.stream().allMatch(output -> hasExpiredRecordStart(version, output))) {

@@ -86,7 +86,7 @@ class OutdatedPlanTest {
                 .contains("outdated", getPlanProblem());
         assertThat(getPlanProblem()).contains("result times");
         cluster.executeSql("CREATE OR REPLACE QUERY q " + definition);
-        cluster.world.runFor(30 * SECOND);
+        cluster.world.runFor(SECOND);
         assertThat(getPlanProblem()).isEmpty();
     }
 

@@ -61,8 +61,12 @@ public final class AdminMethods {
     /** {@code catalogAvailable} is whether the node is in contact with a catalog leader. */
     public record PingResponse(boolean catalogAvailable) {}
 
-    /** A span that the record lacks because the continuation of a failed version has failed too. */
-    public record FailedSpan(long from, long to, String reason) {}
+    /**
+     * A span that the record lacks because its version has failed.
+     *
+     * @param isContinuation whether that is the continuation of a version, whose failure no replica announces to subscribers
+     */
+    public record FailedSpan(long from, long to, String reason, boolean isContinuation) {}
 
     /**
      * The versions of a query, oldest first. Each produces the record from its start to that of the next.
