@@ -2,12 +2,18 @@ package org.australis.ingest;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
+import org.australis.protocol.source.LogPosition;
 
 /**
  * The directories of a node's copies. Each copy gets a new one, because a power loss may bring back files of a deleted
@@ -16,6 +22,9 @@ import org.australis.core.io.Storage;
 final class CopyDirectories {
     private final Environment environment;
     private final Storage storage;
+
+    /** The selected directory of each partition that has several. */
+    private final Map<PartitionId, String> duplicatedPartitions = new HashMap<>();
 
     CopyDirectories(Environment environment) {
         this.environment = environment;
@@ -26,8 +35,8 @@ final class CopyDirectories {
         return !storage.list(getParent(id)).isEmpty();
     }
 
-    /** Returns the directory of the newest copy and deletes older ones, or returns a new directory. */
-    String selectDirectory(PartitionEntry entry) {
+    /** Returns the directory whose log is the most complete, or a new one. Names do not order the copies of one epoch. */
+    String selectDirectory(PartitionEntry entry, Function<String, LogPosition> lastPositionReader) {
         String parent = getParent(entry.id());
         List<String> names = storage.list(parent);
         if (names.isEmpty()) {
@@ -38,11 +47,31 @@ final class CopyDirectories {
                     entry.epoch(),
                     environment.random().nextInt());
         }
-        names.subList(0, names.size() - 1).forEach(name -> storage.delete(parent + "/" + name));
-        return parent + "/" + names.getLast();
+        if (names.size() == 1) {
+            return parent + "/" + names.getFirst();
+        }
+        NavigableMap<LogPosition, String> directoriesByPosition = new TreeMap<>();
+        for (String name : names) {
+            String directory = parent + "/" + name;
+            directoriesByPosition.put(lastPositionReader.apply(directory), directory);
+        }
+        duplicatedPartitions.put(entry.id(), directoriesByPosition.lastEntry().getValue());
+        return directoriesByPosition.lastEntry().getValue();
+    }
+
+    /** Deletes the directories that were not selected. Call it once the selected copy has every retained entry. */
+    void deleteUnselectedDirectories(PartitionId id) {
+        String selectedDirectory = duplicatedPartitions.remove(id);
+        if (selectedDirectory != null) {
+            storage.list(getParent(id)).stream()
+                    .map(name -> getParent(id) + "/" + name)
+                    .filter(directory -> !directory.equals(selectedDirectory))
+                    .forEach(storage::delete);
+        }
     }
 
     void deleteCopy(PartitionId id) {
+        duplicatedPartitions.remove(id);
         storage.delete(getParent(id));
     }
 

@@ -13,6 +13,7 @@ import org.australis.core.value.Durations;
 import org.australis.ingest.admission.ClockGuard;
 import org.australis.ingest.admission.Sequencer;
 import org.australis.ingest.admission.SourceGateway;
+import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.LogScrubber;
 import org.australis.ingest.log.RowTimeSearch;
 import org.australis.ingest.replication.EpochGuard;
@@ -118,6 +119,7 @@ final class HostedPartition implements Member.Listener {
             gateway.resumeBacklog();
             Primary primary = member.getPrimary();
             if (primary != null) {
+                sealDamagedChunk(primary);
                 reconciler.poll(primary);
                 pauseFiller.poll(primary);
             }
@@ -142,6 +144,13 @@ final class HostedPartition implements Member.Listener {
     @Override
     public void onRoleChange() {
         gateway.announceStatus();
+    }
+
+    /** A sole member has no peer to restore its last entries. In a sealed chunk, damage costs only the damaged entries. */
+    private void sealDamagedChunk(Primary primary) {
+        if (member.getEntry().members().size() == 1 && store.getLog().isActiveChunkDamaged()) {
+            primary.append(new LogEntry.TermStart(primary.getTerm()));
+        }
     }
 
     /** ALTER TABLE can change the option. */

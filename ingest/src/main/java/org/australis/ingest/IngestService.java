@@ -26,8 +26,10 @@ import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.PeerAcceptor;
 import org.australis.ingest.replication.Probes;
 import org.australis.ingest.store.DiskSpace;
+import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.StreamCoordinator;
 import org.australis.ingest.streams.StreamMethods;
+import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
@@ -142,6 +144,15 @@ rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinato
                 .toList();
     }
 
+    /** Returns the partitions whose copy on this node may have lost acknowledged entries to damage. */
+    public List<PartitionId> listUnrepairedPartitions() {
+        return partitions.values().stream()
+                .map(HostedPartition::getMember)
+                .filter(member -> !member.getStore().getUnrepairedFiles().isEmpty())
+                .map(member -> member.getEntry().id())
+                .toList();
+    }
+
     private void learnEntries(CatalogSnapshot snapshot) {
         snapshot.list(PartitionEntry.KIND).forEach(this::learnEntry);
     }
@@ -178,7 +189,7 @@ rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinato
                             epochGuard,
                             table,
                             entry,
-                            directories.selectDirectory(entry),
+                            directories.selectDirectory(entry, directory -> readLastPosition(table, directory)),
                             maxChunkBytes));
         } catch (UncheckedIOException | AustralisException exception) {
             LOG.error("Cannot open ingest partition {}: {}", entry.id(), exception.getMessage());
@@ -191,6 +202,12 @@ rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinato
             pollTimer = endpoint.scheduler()
                     .scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::pollPartitions);
         }
+    }
+
+    private LogPosition readLastPosition(TableDefinition table, String directory) {
+        PartitionStore store = new PartitionStore(endpoint.environment(), directory, table, maxChunkBytes);
+        store.close();
+        return store.getLogged().getLastPosition();
     }
 
     private void scheduleOpening(PartitionEntry entry) {
@@ -216,6 +233,9 @@ rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinato
             PartitionEntry entry = partition.getMember().getEntry();
             if (!isReleased(partition.getMember())) {
                 partition.poll();
+                if (partition.getMember().isCurrent()) {
+                    directories.deleteUnselectedDirectories(entry.id());
+                }
                 reopenIfDamaged(partition);
             } else {
                 LOG.info("Deleting the copy of {}: the members {} have its history", entry.id(), entry.members());

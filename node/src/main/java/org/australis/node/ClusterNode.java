@@ -85,6 +85,7 @@ public final class ClusterNode {
                 streams,
                 fragments::listStatuses,
                 fragments::listScanErrors,
+                ingest::listUnrepairedPartitions,
                 fragments::isOverloaded,
                 heapUsedBytes,
                 () -> describeCatalogProblem(voter));

@@ -191,6 +191,7 @@ public final class EntryLog {
     /** Appends an entry, or throws and appends nothing. */
     public void append(EncodedEntry entry) {
         if (activeChunk.getSummary() != null
+                || isActiveChunkDamaged()
                 || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
                 || activeChunk.isFull(maxChunkBytes)) {
             sealChunk(activeChunk);
@@ -279,6 +280,11 @@ public final class EntryLog {
                 return;
             }
         }
+    }
+
+    /** Returns whether a read has found damage in the last chunk. The next append seals that chunk with its index from memory. */
+    public boolean isActiveChunkDamaged() {
+        return activeChunk.getDamage() != null;
     }
 
     /** Returns whether a read has found damage in a chunk that {@link #removeDamagedEntries} keeps for {@code maxIndex}. */

@@ -32,12 +32,15 @@ final class BlockerDiagnosis {
     private final Set<String> reachableRegions;
     private final Map<PartitionId, List<StreamStatus>> streamsByPartition;
     private final List<StreamStatus> restoredPausedStreams;
+    private final Map<PartitionId, Set<String>> unrepairedHolders;
 
     BlockerDiagnosis(
             CatalogSnapshot snapshot,
             List<NodeStatus> nodes,
             List<StreamStatus> streams,
-            List<FragmentStatus> fragments) {
+            List<FragmentStatus> fragments,
+            Map<PartitionId, Set<String>> unrepairedHolders) {
+        this.unrepairedHolders = unrepairedHolders;
         this.fragments = fragments;
         this.snapshot = snapshot;
         this.nodes = nodes;
@@ -73,6 +76,11 @@ final class BlockerDiagnosis {
                 liveFrontier);
         List<Blocker> blockers = new ArrayList<>(clocks.listBlockers(missing));
         for (MissingInput input : missing) {
+            Optional<Blocker> damageBlocker = diagnoseDamage(input);
+            if (damageBlocker.isPresent()) {
+                blockers.add(damageBlocker.get());
+                continue;
+            }
             Optional<Blocker> pauseBlocker = HoleDiagnosis.findPauseBlocker(input, restoredPausedStreams);
             pauseBlocker.ifPresent(blockers::add);
             if (clocks.explainsInput(input)) {
@@ -134,6 +142,16 @@ final class BlockerDiagnosis {
                                 ? "no source is connected; the source or its uplink is down"
                                 : "the source is connected, but its boundary is behind"))
                 .toList();
+    }
+
+    private Optional<Blocker> diagnoseDamage(MissingInput input) {
+        return Optional.ofNullable(unrepairedHolders.get(new PartitionId(input.table(), input.region())))
+                .map(holders -> new Blocker(
+                        input,
+                        Cause.RECOVERY,
+                        "the ingest log is damaged on " + String.join(", ", holders)
+                                + ", and waits for an intact member. If none can return, accept the loss with ALTER TABLE "
+                                + input.table() + " FORCE RECOVERY IN REGION '" + input.region() + "'"));
     }
 
     /** A sync that takes a quarter of {@code max_delay} is about as long as the scan waits for a commit. */

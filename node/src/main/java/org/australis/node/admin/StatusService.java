@@ -1,14 +1,19 @@
 package org.australis.node.admin;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
@@ -46,6 +51,7 @@ public final class StatusService {
             boolean diskLow,
             boolean overloaded,
             String catalogProblem,
+            List<PartitionId> unrepairedPartitions,
             List<ScanErrors> scanErrors,
             List<FragmentStatus> fragments) {}
 
@@ -54,6 +60,7 @@ public final class StatusService {
     private final StreamAdministration streams;
     private final Supplier<List<FragmentStatus>> localFragments;
     private final Supplier<List<ScanErrors>> localScanErrors;
+    private final Supplier<List<PartitionId>> unrepairedPartitions;
     private final BooleanSupplier hasLateFragments;
     private final LongSupplier heapUsedBytes;
     private final Supplier<String> catalogProblem;
@@ -64,6 +71,7 @@ public final class StatusService {
             StreamAdministration streams,
             Supplier<List<FragmentStatus>> localFragments,
             Supplier<List<ScanErrors>> localScanErrors,
+            Supplier<List<PartitionId>> unrepairedPartitions,
             BooleanSupplier hasLateFragments,
             LongSupplier heapUsedBytes,
             Supplier<String> catalogProblem) {
@@ -72,6 +80,7 @@ public final class StatusService {
         this.streams = streams;
         this.localFragments = localFragments;
         this.localScanErrors = localScanErrors;
+        this.unrepairedPartitions = unrepairedPartitions;
         this.hasLateFragments = hasLateFragments;
         this.heapUsedBytes = heapUsedBytes;
         this.catalogProblem = catalogProblem;
@@ -113,6 +122,7 @@ public final class StatusService {
                 DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
                 overloaded,
                 catalogProblem.get(),
+                unrepairedPartitions.get(),
                 localScanErrors.get(),
                 localFragments.get().stream()
                         .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
@@ -152,6 +162,7 @@ public final class StatusService {
             CatalogSnapshot snapshot, long queryId, List<QueryEntry> queries, List<String> tables) {
         List<FragmentStatus> fragments = new ArrayList<>();
         List<ScanErrors> scanErrors = new ArrayList<>();
+        Map<PartitionId, Set<String>> unrepairedHolders = new HashMap<>();
         CompletableFuture<List<NodeStatus>> nodes = Futures.collectAll(endpoint.config().nodes().stream()
                 .map(node -> endpoint.rpc()
                         .call(node.name(), GET_NODE_REPORT, new ReportRequest(queryId), NodeProbe.TIMEOUT_NANOS)
@@ -162,6 +173,10 @@ public final class StatusService {
                             }
                             fragments.addAll(report.fragments());
                             scanErrors.addAll(report.scanErrors());
+                            report.unrepairedPartitions()
+                                    .forEach(id -> unrepairedHolders
+                                            .computeIfAbsent(id, _ -> new TreeSet<>())
+                                            .add(node.name()));
                             return new NodeStatus(
                                     node.name(),
                                     node.region(),
@@ -181,7 +196,8 @@ public final class StatusService {
         return nodes.thenCombine(streamsByTable, (nodeStatuses, tableStatuses) -> {
             List<StreamStatus> streamStatuses =
                     tableStatuses.stream().flatMap(List::stream).toList();
-            BlockerDiagnosis diagnosis = new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses, fragments);
+            BlockerDiagnosis diagnosis =
+                    new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses, fragments, unrepairedHolders);
             RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
             return new ClusterStatus(
                     catalog.isAvailable() && topology.isMeasured(),
