@@ -265,6 +265,23 @@ class RestoredClusterTest extends SingleNodeFixture {
     }
 
     @Test
+    void aPartitionThatIsCreatedAgainKeepsItsLostSpanOpenWithoutStoredBoundaries() throws Exception {
+        String statement = "CREATE STREAM '1' INTO unpartitioned WITH (site = '11')";
+        createTable("unpartitioned");
+        restartNode(this::saveCopy);
+        runCommand("sql", "-e", statement).assertSuccess();
+        ingestRow("unpartitioned", "1,1,10", 2);
+        restartNode(this::restoreCopy);
+        Directories.deleteRecursively(directory.resolve("boundaries"));
+        runCommand("sql", "-e", statement).assertSuccess();
+
+        assertThat(ingestRow("unpartitioned", "4,1,40", 5)).contains("lacks");
+        ingestRow("unpartitioned", "1,1,10", 4);
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO unpartitioned PAUSE").assertSuccess();
+        assertThat(readRecordUntil("unpartitioned", 5)).isEqualTo("1,11,10 1,11,40");
+    }
+
+    @Test
     void aNewTableWithTheSameNamesHasNoHole() throws Exception {
         restartNode(this::saveCopy);
         createTable("recreated", 1);

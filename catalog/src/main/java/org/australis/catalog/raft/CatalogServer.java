@@ -40,13 +40,16 @@ final class CatalogServer {
 
     private final Endpoint endpoint;
     private final DurableRaftStore store;
+    private final VoterRestores restores;
     private final List<PendingRequest> pendingRequests = new ArrayList<>();
     private final CatalogPublisher publisher;
     private @Nullable RaftReplica replica;
 
     private boolean publicationScheduled;
+    private int restoreAppendedTerm;
 
-    CatalogServer(Endpoint endpoint, DurableRaftStore store) {
+    CatalogServer(Endpoint endpoint, DurableRaftStore store, VoterRestores restores) {
+        this.restores = restores;
         this.endpoint = endpoint;
         this.store = store;
         publisher = new CatalogPublisher(store::getCatalogId);
@@ -75,10 +78,32 @@ final class CatalogServer {
         publicationScheduled = false;
         publishState();
         if (replica != null) {
+            if (restores.hasUnresolvedRestore()) {
+                recordRestore(replica);
+            }
             for (PendingRequest pending : List.copyOf(pendingRequests)) {
                 advanceRequest(replica, pending);
             }
         }
+    }
+
+    /** The entry precedes every request of the term, so each partition that is created after the restore follows it. */
+    private void recordRestore(RaftReplica currentReplica) {
+        TransactionPart part = restores.getEntryTransaction();
+        int term = currentReplica.getNode().getTerm().getTerm();
+        if (currentReplica.getStateMachine().findOutcome(part.computeRequestId()) != null) {
+            store.runWhenDurable(restores::resolveRestores);
+        } else if (currentReplica.isLeader() && restoreAppendedTerm != term) {
+            restoreAppendedTerm = term;
+            replicatePart(currentReplica, part, term);
+        }
+    }
+
+    private static void replicatePart(RaftReplica leader, TransactionPart part, int term) {
+        Futures.addCallbacks(
+                leader.getNode().replicate(part),
+                result -> {},
+                error -> LOG.debug("request {} was not committed in term {}", part.computeRequestId(), term, error));
     }
 
     private void publishState() {
@@ -117,14 +142,7 @@ final class CatalogServer {
                     pending.response.complete(new SubmitResponse(applied, createResponse(request.knownVersion()))));
         } else if (currentReplica.isLeader() && pending.appendedTerm != term) {
             pending.appendedTerm = term;
-            Futures.addCallbacks(
-                    currentReplica.getNode().replicate(request.part()),
-                    result -> {},
-                    error -> LOG.debug(
-                            "request {} was not committed in term {}",
-                            request.part().computeRequestId(),
-                            term,
-                            error));
+            replicatePart(currentReplica, request.part(), term);
         }
     }
 

@@ -31,6 +31,7 @@ public final class CatalogVoter {
     private final CatalogServer server;
     private final VoterRecovery recovery;
     private final LostLog lostLog;
+    private final VoterRestores restores;
     private final RecoveryBarriers barriers = new RecoveryBarriers(this::broadcastHello);
     private @Nullable RaftReplica replica;
 
@@ -43,7 +44,8 @@ public final class CatalogVoter {
                 new VoterRecovery(endpoint.environment(), store, store.getId().equals(freshId));
         this.network = new VoterNetwork(endpoint, new NetworkListener());
         this.lostLog = new LostLog(endpoint, store, catalog, network);
-        this.server = new CatalogServer(endpoint, store);
+        this.restores = new VoterRestores(endpoint.environment(), recovery.isDiskRolledBack());
+        this.server = new CatalogServer(endpoint, store, restores);
     }
 
     public void start() {
@@ -205,6 +207,7 @@ public final class CatalogVoter {
                 lostLog.isLost(),
                 lostLog.getCopyVersion(),
                 store.isVoting(),
+                restores.hasUnresolvedRestore(),
                 store.getVoteFloor(),
                 recovery.getBarrierRequestId(),
                 barriers.listBarriers(),
@@ -221,6 +224,9 @@ public final class CatalogVoter {
 
         @Override
         public void onHello(VoterHello hello, Map<VoterId, TermAndIndex> observedProgress) {
+            if (hello.voting() && !hello.restored() && hello.founders().equals(store.getFounders())) {
+                restores.resolveRestores();
+            }
             if (store.getProgress().isBefore(observedProgress.getOrDefault(store.getId(), TermAndIndex.INITIAL))) {
                 resetIdentity("its disk is older than what it has acknowledged to "
                         + hello.id().node());

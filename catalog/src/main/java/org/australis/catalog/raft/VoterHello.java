@@ -12,6 +12,7 @@ import org.australis.core.wire.WireWriter;
  * @param hasLostLog whether the sender has no group, but a damaged log or a catalog copy shows that one has existed
  * @param copyVersion the version of the sender's catalog copy
  * @param voting false while the sender is a learner or has no group
+ * @param restored whether the sender has an {@linkplain VoterRestores unresolved restore}
  * @param voteFloor the sender's term and the end of its log
  * @param barrierRequestId not 0 if the sender asks the leader for a barrier
  * @param barriers the barriers that the sender has committed
@@ -23,6 +24,7 @@ record VoterHello(
         boolean hasLostLog,
         long copyVersion,
         boolean voting,
+        boolean restored,
         VoteFloor voteFloor,
         long barrierRequestId,
         List<RecoveryBarriers.Barrier> barriers,
@@ -34,6 +36,7 @@ record VoterHello(
                 VoterId.readList(reader),
                 reader.readBoolean(),
                 reader.readVarLong(),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 VoteFloor.read(reader),
                 reader.readLong(),
@@ -48,6 +51,7 @@ record VoterHello(
         writer.writeBoolean(hasLostLog);
         writer.writeVarLong(copyVersion);
         writer.writeBoolean(voting);
+        writer.writeBoolean(restored);
         voteFloor.write(writer);
         writer.writeLong(barrierRequestId);
         writer.writeList(barriers, RecoveryBarriers.Barrier::write);

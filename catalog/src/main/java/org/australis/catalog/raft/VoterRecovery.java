@@ -32,6 +32,7 @@ final class VoterRecovery {
     private final DurableRaftStore store;
     private final BootMemory bootMemory;
     private final long barrierRequestId;
+    private final boolean isDiskRolledBack;
     private State state;
     private VoteFloor floor = VoteFloor.INITIAL;
     private byte @Nullable [] bootMemoryValue;
@@ -43,6 +44,12 @@ final class VoterRecovery {
         bootMemoryValue = bootMemory.read();
         barrierRequestId = environment.random().nextLong() | 1;
         state = isNewIdentity || isDiskCurrent() ? State.RECOVERED : State.WAITING_FOR_FLOOR;
+        isDiskRolledBack = !isNewIdentity && isBootMemoryAhead();
+    }
+
+    /** Returns whether an earlier process of this machine had a longer log than the disk had at the start. */
+    boolean isDiskRolledBack() {
+        return isDiskRolledBack;
     }
 
     State getState() {
@@ -127,6 +134,18 @@ final class VoterRecovery {
 
     private boolean reachesFloor(int lastLogTerm, long lastLogIndex) {
         return !new TermAndIndex(lastLogTerm, lastLogIndex).isBefore(floor.position());
+    }
+
+    private boolean isBootMemoryAhead() {
+        if (bootMemoryValue == null) {
+            return false;
+        }
+        WireReader reader = new WireReader(bootMemoryValue);
+        reader.readBoolean();
+        return VoterId.read(reader).equals(store.getId())
+                && store.getVoteFloor()
+                        .position()
+                        .isBefore(VoteFloor.read(reader).position());
     }
 
     private boolean isDiskCurrent() {

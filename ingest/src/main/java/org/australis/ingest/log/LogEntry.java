@@ -5,6 +5,8 @@ import java.util.List;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
+import org.australis.core.schema.ClockSkew;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -157,8 +159,14 @@ public sealed interface LogEntry {
         }
     }
 
-    /** The earlier entries are from a backup, so segments and statements before the wall clock {@code time} may be lost. */
+    /** The earlier entries are from a backup, so statements, and spans before {@code time}, may be lost. */
     record Restore(long time) implements LogEntry {
+        /** Returns the entry for a restore at {@code clockTime}. Lost rows can be ahead of it by the table's clock skew. */
+        public static Restore createAt(long clockTime, TableDefinition table) {
+            return new Restore(
+                    Math.min(ClockSkew.fromTable(table).computeLimit(clockTime), Timestamps.MAX_ROW_TIME + 1));
+        }
+
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.RESTORE);

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.ingest.PartitionView;
@@ -44,7 +45,12 @@ public final class Primary {
             LOG.warn(
                     "Partition {} continues from a restored copy. Its paused streams wait for PAUSE or RESUME",
                     replica.getEntry().id());
-            append(new LogEntry.Restore(replica.endpoint.environment().clock().wallNanos()));
+            append(LogEntry.Restore.createAt(
+                    replica.endpoint.environment().clock().wallNanos(),
+                    replica.catalog
+                            .getSnapshot()
+                            .get(TableEntry.KIND, replica.getEntry().id().table())
+                            .definition()));
         }
         List<PartitionEntry.ReplicaSet> predecessors = replica.getEntry().predecessors();
         for (String member : replica.getEntry().members()) {

@@ -34,6 +34,9 @@ public final class PartitionState {
     private long latestTime = Timestamps.BEGINNING;
     private long rowsEnd = Timestamps.BEGINNING;
 
+    /** The time of the last {@link LogEntry.Restore}, or BEGINNING if there is none or a pause has followed it. */
+    private long lastRestoreTime = Timestamps.BEGINNING;
+
     public static PartitionState decode(byte[] bytes) {
         WireReader reader = new WireReader(bytes);
         PartitionState state = new PartitionState();
@@ -47,6 +50,7 @@ public final class PartitionState {
                 reader.readList(source -> new Fence(source.readVarLong(), source.readLong(), StreamSets.read(source))));
         if (reader.remaining() > 0) {
             state.streams.forEach(stream -> stream.setRestoreTime(reader.readLong()));
+            state.lastRestoreTime = reader.readLong();
         }
         return state;
     }
@@ -62,8 +66,9 @@ public final class PartitionState {
             target.writeLong(fence.time());
             StreamSets.write(target, fence.closedStreams());
         });
-        if (streams.stream().anyMatch(StreamProgress::isRestored)) {
+        if (lastRestoreTime != Timestamps.BEGINNING || streams.stream().anyMatch(StreamProgress::isRestored)) {
             streams.forEach(stream -> writer.writeLong(stream.getRestoreTime()));
+            writer.writeLong(lastRestoreTime);
         }
         return writer.toByteArray();
     }
@@ -143,9 +148,14 @@ public final class PartitionState {
                 }
             }
             case LogEntry.StreamCreation creation -> applyCreation(creation);
-            case LogEntry.PauseChange change ->
+            case LogEntry.PauseChange change -> {
                 change.streams().stream().forEach(index -> streams.get(index).setPaused(change.paused()));
-            case LogEntry.Restore restore -> streams.forEach(stream -> stream.setRestoreTime(restore.time()));
+                lastRestoreTime = change.paused() ? Timestamps.BEGINNING : lastRestoreTime;
+            }
+            case LogEntry.Restore restore -> {
+                lastRestoreTime = restore.time();
+                streams.forEach(stream -> stream.setRestoreTime(restore.time()));
+            }
             case LogEntry.Fence fence ->
                 fences.add(new Fence(fence.membershipVersion(), computeFenceTime(), findStreams(StreamState.CLOSED)));
         }
@@ -156,7 +166,7 @@ public final class PartitionState {
         long restoreTime = streams.stream()
                 .filter(stream -> stream.getState() != StreamState.CLOSED)
                 .mapToLong(StreamProgress::getRestoreTime)
-                .reduce(Timestamps.BEGINNING, Math::max);
+                .reduce(lastRestoreTime, Math::max);
         creation.streams().forEach(definition -> {
             StreamProgress stream = new StreamProgress(definition);
             if (definition.start() < restoreTime) {

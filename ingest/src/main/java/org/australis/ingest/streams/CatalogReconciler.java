@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
@@ -90,6 +91,12 @@ public final class CatalogReconciler {
 
         StreamCoordinator.closeStreams(primary, logged, supersededStreams);
         if (!missingStreams.isEmpty()) {
+            RestoreEntry restore = RestoreEntry.findAfterCreation(
+                    catalog.getSnapshot(), table.definition().name());
+            if (restore != null && logged.getStreams().isEmpty()) {
+                // The restore may have lost an earlier partition of this table and region.
+                primary.append(LogEntry.Restore.createAt(restore.time(), table.definition()));
+            }
             primary.append(new LogEntry.StreamCreation(missingStreams));
         }
     }

@@ -57,7 +57,7 @@ public record ClusterStatus(
      * @param clockTime the wall clock of its ingest members
      * @param refusedTime the time of its last segment if that exceeded {@code max_clock_skew}, or else BEGINNING
      * @param rowsEnd the nanosecond after its latest committed row, or BEGINNING
-     * @param restoreTime when its partition was last restored from a backup, or BEGINNING if never or before its last pause
+     * @param restoreTime the time before which a restore may have lost spans, or BEGINNING if none has followed its last pause
      */
     public record StreamStatus(
             String table,

@@ -1,0 +1,73 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import org.australis.core.storage.RestoreMarkers;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.testkit.SimulatedDisk;
+import org.australis.testkit.SimulatedProcess;
+import org.junit.jupiter.api.Test;
+
+/** Which streams get a restore time. The backup has one stream of {@code readings}, and none of {@code markers}. */
+class RestoreTimeTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+    private final List<SimulatedProcess> nodes =
+            script.listNodeNames().stream().map(script.world::getProcess).toList();
+
+    @Test
+    void restoreTimeCoversLostRowsThatWereAheadOfTheClock() {
+        long rowSecond = getStatus("1").clockTime() / SECOND + 55;
+        restoreNodesAfter(
+                () -> script.commitSegment(1, 0, rowSecond + 1, new ScriptedCluster.Reading(rowSecond, 0)), nodes);
+        assertThat(getStatus("1").restoreTime()).isGreaterThan(rowSecond * SECOND);
+    }
+
+    @Test
+    void votersThatAreRestoredInTurnLoseNoPartition() {
+        for (String voter : script.cluster.getConfig().catalogVoters()) {
+            String table = "t" + script.listNodeNames().indexOf(voter);
+            restoreNodesAfter(
+                    () -> script.cluster.executeSql("CREATE TABLE " + table + " (ts TIMESTAMP(6))"),
+                    List.of(script.world.getProcess(voter)));
+        }
+        script.createStream(ScriptedCluster.MARKERS, 2);
+        assertThat(getStatus("2").restoreTime()).isEqualTo(Timestamps.BEGINNING);
+    }
+
+    @Test
+    void streamsOfANewPartitionAndOfAClosedOneHaveARestoreTime() {
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings CLOSE");
+        nodes.forEach(node -> node.getEnvironment()
+                .storage()
+                .open(RestoreMarkers.DIRECTORY + "/1")
+                .sync(() -> {}));
+        restoreNodesAfter(() -> {}, nodes);
+        script.createStream(ScriptedCluster.READINGS, 2);
+        script.cluster.executeSql("CREATE STREAM '3' INTO readings WITH (region = 'r1')");
+        assertThat(getStatus("2").restoreTime()).isNotEqualTo(Timestamps.BEGINNING);
+        assertThat(getStatus("3").restoreTime()).isNotEqualTo(Timestamps.BEGINNING);
+    }
+
+    private void restoreNodesAfter(Runnable lostAction, List<SimulatedProcess> restoredNodes) {
+        script.world.runFor(2 * SECOND);
+        List<SimulatedDisk> backups =
+                restoredNodes.stream().map(node -> node.getDisk().copy()).toList();
+        lostAction.run();
+        script.world.runFor(2 * SECOND);
+        restoredNodes.forEach(SimulatedProcess::crash);
+        restoredNodes.forEach(node -> node.restoreDisk(backups.get(restoredNodes.indexOf(node))));
+        restoredNodes.forEach(SimulatedProcess::restart);
+        script.world.runFor(20 * SECOND);
+    }
+
+    private ClusterStatus.StreamStatus getStatus(String stream) {
+        script.world.runFor(2 * SECOND);
+        return script.cluster.await(script.cluster.getAdmin().getStatus("")).streams().stream()
+                .filter(status -> status.name().equals(stream))
+                .findFirst()
+                .orElseThrow();
+    }
+}
