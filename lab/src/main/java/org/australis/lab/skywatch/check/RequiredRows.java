@@ -18,7 +18,7 @@ import org.australis.lab.skywatch.workload.SkyWatchQuery;
  * <p>Around an outage, a correct engine may answer from any input between a smallest and a largest view. A row is
  * required if it is in the results over both, which for these queries puts it in the result over every view between.
  *
- * @param exact for each row, whether all its values are the same in both results
+ * @param exact for each row, whether all its values are the same over every admissible view
  */
 public record RequiredRows(Batch rows, boolean[] exact) {
     /** Requires every row of the failure-free result. */
@@ -46,16 +46,23 @@ public record RequiredRows(Batch rows, boolean[] exact) {
         long firstAffectedTime = reachability.outage().cutStart() - query.maxDelayNanos();
         long firstHealedTime = reachability.outage().healStart() - query.maxDelayNanos();
         QueryFamily family = query.family();
+        // A transient alert that is equal over two different views can have other values over a view between them.
+        boolean boundsValues = family != QueryFamily.TRANSIENT_ALERT
+                || reachability.unreachableRegions().isEmpty();
         return List.of(
-                intersectResults(family, complete, complete, Timestamps.BEGINNING, firstAffectedTime),
-                intersectResults(family, smallest, largest, firstAffectedTime, firstHealedTime),
-                intersectResults(family, smallest, complete, firstHealedTime, recoveryTime),
-                intersectResults(family, complete, complete, recoveryTime, Timestamps.END));
+                intersectResults(family, complete, complete, Timestamps.BEGINNING, firstAffectedTime, true),
+                intersectResults(family, smallest, largest, firstAffectedTime, firstHealedTime, boundsValues),
+                intersectResults(family, smallest, complete, firstHealedTime, recoveryTime, boundsValues),
+                intersectResults(family, complete, complete, recoveryTime, Timestamps.END, true));
     }
 
-    /** Returns the rows of {@code larger} that are due in {@code [from, to)} and are also in {@code smaller}. */
+    /**
+     * Returns the rows of {@code larger} that are due in {@code [from, to)} and are also in {@code smaller}.
+     *
+     * @param boundsValues whether a row that is equal in both results has those values over every view between
+     */
     private static RequiredRows intersectResults(
-            QueryFamily family, QueryResult smaller, QueryResult larger, long from, long to) {
+            QueryFamily family, QueryResult smaller, QueryResult larger, long from, long to, boolean boundsValues) {
         Batch candidates = selectByDueTime(larger, from, to);
         Batch others = selectByDueTime(smaller, from, to);
         List<String> invariantColumns = family.listInvariantColumns();
@@ -68,7 +75,7 @@ public record RequiredRows(Batch rows, boolean[] exact) {
         boolean[] exact = new boolean[keys.length];
         for (int row = 0; row < keys.length; row++) {
             if (otherKeys.contains(keys[row])) {
-                exact[selectedRows.size()] = otherRows.contains(rowHashes[row]);
+                exact[selectedRows.size()] = boundsValues && otherRows.contains(rowHashes[row]);
                 selectedRows.add(row);
             }
         }

@@ -21,7 +21,7 @@ import org.australis.protocol.feed.MissingInput;
  * from the record comes with the name of missing input.
  *
  * <p>The check is exact for the joins, which are monotone. For an aggregate, the exact question is a subset sum, so the check
- * requires what every subset implies. It has no bound on the values of {@code transient_alert}, which is not monotone.
+ * requires what every subset implies. {@code transient_alert} is not monotone, so its values are compared with the input instead.
  */
 public final class TentativeRowChecker {
     /** The aggregates that cannot exceed their value over the complete input. */
@@ -37,13 +37,19 @@ public final class TentativeRowChecker {
     private final SubscriptionHistory history;
     private final QueryResult complete;
     private final SkyWatchTraffic traffic;
+    private final AlertCandidates alertCandidates;
     private final QueryFamily family;
     private final LongOpenHashSet completeRowHashes;
     private final Long2ObjectOpenHashMap<IntArrayList> completeRowsByGroup = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<LongOpenHashSet> detectionHashesBySiteTick = new Long2ObjectOpenHashMap<>();
 
     /** {@code complete} is the query's failure-free result over {@code traffic}. */
-    public TentativeRowChecker(SubscriptionHistory history, QueryResult complete, SkyWatchTraffic traffic) {
+    public TentativeRowChecker(
+            SubscriptionHistory history,
+            QueryResult complete,
+            SkyWatchTraffic traffic,
+            AlertCandidates alertCandidates) {
+        this.alertCandidates = alertCandidates;
         this.history = history;
         this.complete = complete;
         this.traffic = traffic;
@@ -116,7 +122,7 @@ public final class TentativeRowChecker {
                         && completeRows.allMatch(completeRow ->
                                 getNumber(rows, row, "row_rank") < getNumber(complete.rows(), completeRow, "row_rank"));
             case RFI_VETO -> isDetection(rows, row);
-            case TRANSIENT_ALERT -> true;
+            case TRANSIENT_ALERT -> alertCandidates.supportsAlert(complete.schema(), rows, row);
         };
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.lab.skywatch.check.AlertCandidates;
 import org.australis.lab.skywatch.check.FreshnessChecker;
 import org.australis.lab.skywatch.check.RequiredRows;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
@@ -15,7 +16,6 @@ import org.australis.lab.skywatch.reference.QueryResult;
 import org.australis.lab.skywatch.run.RunRecord;
 import org.australis.lab.skywatch.run.Scenario;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
-import org.australis.lab.skywatch.workload.QueryFamily;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
 
 /** Checks the rows of subscriptions, and collects their {@link FreshnessStatistics}. */
@@ -27,11 +27,13 @@ final class FreshnessCollector {
 
     private final RunRecord run;
     private final long measurementStart;
+    private final AlertCandidates alertCandidates;
 
     /** Rows that are due before {@code measurementStart} appear in the timeline and the violation log only. */
     FreshnessCollector(RunRecord run, long measurementStart) {
         this.run = run;
         this.measurementStart = measurementStart;
+        alertCandidates = new AlertCandidates(run.input());
         statistics = FreshnessStatistics.createEmpty(run.input());
     }
 
@@ -48,7 +50,7 @@ final class FreshnessCollector {
         FreshnessChecker checker = new FreshnessChecker(history, complete);
         TentativeAccuracy subscriptionAccuracy = checker.measureAccuracy();
         List<Violation> wrongRows =
-                new TentativeRowChecker(history, complete, run.input().traffic()).findViolations();
+                new TentativeRowChecker(history, complete, run.input().traffic(), alertCandidates).findViolations();
         synchronized (this) {
             wrongRows.forEach(violation -> statistics.violations.addViolation(violation, complete));
             statistics.accuracy = statistics.accuracy.add(subscriptionAccuracy);
@@ -120,9 +122,8 @@ final class FreshnessCollector {
             statistics.overloadViolationCount += isOverloaded(violation.dueTime()) ? 1 : 0;
         }
 
-        /** Around an outage, a transient alert that is equal over the smallest and the largest view can differ between them. */
         private void countInexactRow(long dueTime) {
-            if (dueTime < measurementStart || (run.outage() != null && query.family() == QueryFamily.TRANSIENT_ALERT)) {
+            if (dueTime < measurementStart) {
                 return;
             }
             if (isOverloaded(dueTime)) {

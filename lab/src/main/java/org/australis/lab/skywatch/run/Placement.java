@@ -17,7 +17,7 @@ public record Placement(Map<String, List<Replica>> replicasByQuery) {
     /** One replica of a fragment. */
     public record Replica(int stage, int partition, String node, int regionIndex) {}
 
-    static Placement fromStatus(ClusterConfig config, List<ClusterStatus.QueryStatus> queries) {
+    public static Placement fromStatus(ClusterConfig config, List<ClusterStatus.QueryStatus> queries) {
         Map<String, List<Replica>> replicasByQuery = new TreeMap<>();
         for (ClusterStatus.QueryStatus query : queries) {
             replicasByQuery.put(

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -19,6 +20,7 @@ import org.australis.core.batch.Column;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
 import org.australis.lab.skywatch.reference.InputView;
 import org.australis.lab.skywatch.reference.QueryResult;
@@ -44,9 +46,10 @@ class RunVerifierTest {
     private static final SkyWatchInput INPUT =
             SkyWatchInput.createOffline(1, 2000, 1, Duration.ofSeconds(SECOND_COUNT));
     private static final List<SkyWatchQuery> QUERIES =
-            SkyWatchWorkload.listQueries(1, Pattern.compile("sky_hotspot_00|brightest_00"));
+            SkyWatchWorkload.listQueries(1, Pattern.compile("sky_hotspot_00|brightest_00|transient_alert_00"));
     private static final SkyWatchQuery AGGREGATE = QUERIES.getFirst();
-    private static final SkyWatchQuery TOP_N = QUERIES.getLast();
+    private static final SkyWatchQuery TOP_N = QUERIES.get(1);
+    private static final SkyWatchQuery ALERT = QUERIES.getLast();
     private static final ReferenceResults COMPLETE = ReferenceResults.computeComplete(INPUT, QUERIES);
     private static final List<MissingInput> ABSENT_INPUT =
             List.of(new MissingInput(MissingInput.Cause.ABSENT, "detections", "r01", List.of("0"), "", 0));
@@ -56,6 +59,7 @@ class RunVerifierTest {
 
     private SkyWatchQuery query = TOP_N;
     private List<MissingInput> missing = ABSENT_INPUT;
+    private Outage outage;
     private long now;
 
     @Test
@@ -100,6 +104,38 @@ class RunVerifierTest {
         assertThat(verifyRun(Scenario.CPU_THROTTLE, 11, 16, rows -> editLongs(rows, "hit_count", count -> count - 1))
                         .listBrokenPromises())
                 .isEmpty();
+    }
+
+    /** The rank is changed, so that no edited row is in the record. */
+    @Test
+    void transientAlertNeedsInputForEachValue() throws Exception {
+        query = ALERT;
+        UnaryOperator<Batch> changeRanks = rows -> editLongs(rows, "row_rank", rank -> rank % 3 + 1);
+        assertThat(verifyRun(Scenario.CPU_THROTTLE, 11, 16, changeRanks).listBrokenPromises())
+                .isEmpty();
+
+        for (String columnName : List.of("site_count", "repeat_count", "row_rank", "notice_id")) {
+            assertUntrue(rows -> editLongs(rows, columnName, value -> value + 5));
+        }
+        assertUntrue(rows -> editLongs(rows, "repeat_count", count -> count + 1));
+        assertUntrue(rows -> editLongs(rows, "due_ts", time -> time + SECOND / 2));
+        assertUntrue(rows ->
+                editColumn(rows, "dm", index -> new Column.Doubles(incrementValues(rows.getDoubles(index)), null)));
+        assertUntrue(rows -> editColumn(
+                rows, "pair_snr", index -> new Column.Doubles(incrementValues(rows.getDoubles(index)), null)));
+    }
+
+    /** The outage cuts off a region that the query does not read. */
+    @Test
+    void outageExcusesNoInexactAlertOverReachableInput() throws Exception {
+        query = ALERT;
+        outage = new Outage(toTime(10), toTime(10), toTime(15), toTime(15), List.of(List.of(1)), false, 0);
+
+        assertThat(verifyRun(Scenario.CRASHES, 11, 16, rows -> editLongs(rows, "row_rank", rank -> rank % 3 + 1))
+                        .listBrokenPromises())
+                .singleElement()
+                .asString()
+                .endsWith("only with other values");
     }
 
     /** The nodes use so little CPU time that the bound is just over 5 s. */
@@ -147,13 +183,24 @@ class RunVerifierTest {
     }
 
     private Batch editLongs(Batch rows, String columnName, LongUnaryOperator edit) {
+        return editColumn(
+                rows,
+                columnName,
+                index -> new Column.Longs(
+                        Arrays.stream(rows.getLongs(index)).map(edit).toArray(), null));
+    }
+
+    private static double[] incrementValues(double[] values) {
+        return Arrays.stream(values).map(Math::nextUp).toArray();
+    }
+
+    private Batch editColumn(Batch rows, String columnName, IntFunction<Column> createColumn) {
         if (rows.isEmpty()) {
             return rows;
         }
         int index = getResult().schema().indexOf(columnName);
         Column[] columns = rows.columns().clone();
-        columns[index] =
-                new Column.Longs(Arrays.stream(rows.getLongs(index)).map(edit).toArray(), null);
+        columns[index] = createColumn.apply(index);
         return new Batch(rows.rowCount(), rows.times(), columns);
     }
 
@@ -214,7 +261,7 @@ class RunVerifierTest {
                 INPUT,
                 new Placement(Map.of()),
                 faultSpan,
-                null,
+                outage,
                 new LoadFigures(0, 0, 0, new Histogram(2), new Histogram(2), new Histogram(2)),
                 new RunRecord.Resources(
                         createSample(0),
