@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.australis.core.wire.Json;
@@ -32,7 +33,6 @@ class BenchCommandTest {
                         .toArray(String[]::new));
     }
 
-    /** Latency depends on the load of the machine, so the test requires the gate and a matching exit code only. */
     @Test
     void passesTheGateAcrossASplitAndWritesTheReport() throws Exception {
         int exitCode = runBenchmark(
@@ -41,8 +41,7 @@ class BenchCommandTest {
 
         assertThat(directory.resolve("report.json")).as(output::toString).exists();
         JsonNode report = Json.MAPPER.readTree(directory.resolve("report.json").toFile());
-        assertThat(report.get("gate_failures")).isEmpty();
-        assertThat(exitCode).isEqualTo(report.get("broken_promises").isEmpty() ? 0 : 1);
+        BenchmarkAssertions.assertUntimedPromises(report, exitCode);
         assertThat(report.get("freshness_violation_count").isIntegralNumber()).isTrue();
         assertThat(Stream.of(
                         "required_row_count",
@@ -60,6 +59,37 @@ class BenchCommandTest {
                         .getTagName())
                 .isEqualTo("svg");
         assertThat(directory.resolve("cluster/nodes")).isEmptyDirectory();
+    }
+
+    /** The other four checks are time bounds, which the simulation requires in virtual time. */
+    @Test
+    void historyUnderASplitAndAKillKeepsEveryUntimedPromise() {
+        CommandResult result = CommandResult.runCommand(
+                "bench",
+                "faults",
+                "--seed=1",
+                "--nodes-per-region=2",
+                "--rate=1000",
+                "--warmup=1s",
+                "--duration=5s",
+                "--faults=SPLIT_AND_KILL",
+                "--output-dir",
+                directory);
+
+        assertThat(result.output())
+                .as(result.errors())
+                .contains(" 1 faults")
+                .containsPattern("received: [1-9]\\d* stable rows");
+        assertThat(List.of(
+                        "STABLE_OUTPUT",
+                        "UNDO_PROTOCOL",
+                        "TENTATIVE_TRUTH",
+                        "MISSING_INPUT",
+                        "ACKNOWLEDGEMENT",
+                        "ADMINISTRATION",
+                        "NODE_SURVIVAL"))
+                .allSatisfy(check -> assertThat(result.output()).containsPattern(check + " +0 violations"));
+        assertThat(result.exitCode()).isEqualTo(result.output().contains("\nPASSED") ? 0 : 1);
     }
 
     @Test

@@ -37,7 +37,6 @@ class DeployedBenchmarkTest {
 
     private long startSeconds;
 
-    /** Latency depends on the load of the machine, so the test requires the gate and a matching exit code only. */
     @Test
     void mergesTheHostsOfASplitIntoOneReport() throws Exception {
         String faultTimes = applyLoadWithSplit();
@@ -58,8 +57,7 @@ class DeployedBenchmarkTest {
         assertThat(directory.resolve("hosts/report.json")).as(result.errors()).exists();
         JsonNode report =
                 Json.MAPPER.readTree(directory.resolve("hosts/report.json").toFile());
-        assertThat(report.get("gate_failures")).isEmpty();
-        assertThat(result.exitCode()).isEqualTo(report.get("broken_promises").isEmpty() ? 0 : 1);
+        BenchmarkAssertions.assertUntimedPromises(report, result.exitCode());
         assertThat(report.get("subscription_count").asInt()).isEqualTo(6);
         assertThat(report.get("tuple_count").asInt()).isBetween(18_000, 22_000);
         assertThat(Stream.of(
