@@ -217,9 +217,10 @@ class IngestFailoverTest {
         assertThat(cluster.getEntry().epoch()).isEqualTo(1);
     }
 
-    @Test
-    void sourceSendsLiveSegmentsBeforeItsBacklog() {
-        IngestCluster cluster = new IngestCluster(7);
+    @ParameterizedTest
+    @ValueSource(longs = {7, 8, 9})
+    void sourceSendsLiveSegmentsBeforeItsBacklog(long seed) {
+        IngestCluster cluster = new IngestCluster(seed);
         TestSite site = cluster.startSite();
         cluster.network.isolate(site.endpoint.name());
         cluster.world.runFor(300 * SECOND);

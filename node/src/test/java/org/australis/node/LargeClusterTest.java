@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** The control plane of whole nodes, in clusters of up to 1,008 nodes. */
 class LargeClusterTest {
-    private static final int MEASURED_SECONDS = 10;
+    /** A multiple of the heartbeat periods of an idle link (700 ms) and of Raft, so a count does not depend on their phases. */
+    private static final int MEASURED_SECONDS = 7;
 
     private static final class Cluster {
         final RingCluster ring;
@@ -48,7 +49,6 @@ class LargeClusterTest {
                     .summaryStatistics();
         }
 
-        /** A voter's rate varies by 5% between single measurements, with the phases of its peers' heartbeats. */
         DoubleSummaryStatistics measureMaxima() {
             return IntStream.range(0, 6)
                     .mapToDouble(_ -> measureFramesPerSecond(false).getMax())

@@ -6,12 +6,16 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.time.Timestamps;
@@ -57,6 +61,51 @@ class OperatorScalingTest {
     /** {@code peakRetainedBytes} is measured only at boundaries, and so omits the pending batch. */
     private record Cost(long cpuNanos, long peakStateBytes, long peakRetainedBytes) {}
 
+    private record CostPair(Cost small, Cost large) {
+        double computeTimeRatio() {
+            return (double) large.cpuNanos() / small.cpuNanos();
+        }
+    }
+
+    /** A pipeline that accumulates its cost, one batch at a time. */
+    private static final class MeteredPipeline {
+        private final Pipeline pipeline;
+        private final Iterator<Batch> batches;
+        private long cpuNanos;
+        private long peakStateBytes;
+        private long peakRetainedBytes;
+        private long outputRowCount;
+
+        MeteredPipeline(PipelineFactory factory, List<Batch> batches) {
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            pipeline = factory.create();
+            cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+            this.batches = batches.iterator();
+        }
+
+        void processBatch() {
+            Batch batch = batches.next();
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            pipeline.accept(0, batch);
+            peakStateBytes = Math.max(peakStateBytes, pipeline.estimateStateBytes());
+            outputRowCount +=
+                    pipeline.advance(batch.times()[BATCH_ROW_COUNT - 1] + 1).rowCount();
+            peakRetainedBytes = Math.max(peakRetainedBytes, pipeline.estimateStateBytes());
+            if (!batches.hasNext()) {
+                outputRowCount += pipeline.advance(Timestamps.END).rowCount();
+            }
+            cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+        }
+
+        Cost finishRun() {
+            while (batches.hasNext()) {
+                processBatch();
+            }
+            assertThat(outputRowCount).isPositive();
+            return new Cost(cpuNanos, Math.max(peakStateBytes, peakRetainedBytes), peakRetainedBytes);
+        }
+    }
+
     /**
      * $k is a partitioned table argument, $w a window, $s an interval of 10 s, and $n a tenth of the row count, which is
      * the size of r. $b bounds a join to 10 s, and the tolerance $e admits about one partner in that time. The tolerance
@@ -94,12 +143,10 @@ class OperatorScalingTest {
         assumeTrue(name.matches(System.getProperty("scaling.cases", ".*")));
         StringBuilder figures = new StringBuilder("| " + name);
         for (boolean hasOneKey : List.of(true, false)) {
-            Cost large = measureCost(select, LARGE_ROW_COUNT, hasOneKey);
-            Cost small = measureCost(select, LARGE_ROW_COUNT / 10, hasOneKey);
-            // The first measurement also paid for the warm-up of the JIT compiler.
-            long largeNanos = Math.min(
-                    large.cpuNanos(),
-                    measureCost(select, LARGE_ROW_COUNT, hasOneKey).cpuNanos());
+            CostPair costs = compareCosts(select, hasOneKey);
+            Cost large = costs.large();
+            Cost small = costs.small();
+            long largeNanos = large.cpuNanos();
             assertThat(largeNanos)
                     .as("CPU time; hasOneKey = %s", hasOneKey)
                     .isLessThan(MAX_TIME_RATIO * small.cpuNanos());
@@ -230,29 +277,46 @@ class OperatorScalingTest {
                         Long.MAX_VALUE));
     }
 
-    /** Returns the lowest CPU time of several runs. */
     private static Cost measureCost(String template, int rowCount, boolean hasOneKey) {
+        return preparePipelines(template, rowCount, hasOneKey).get().finishRun();
+    }
+
+    private static Supplier<MeteredPipeline> preparePipelines(String template, int rowCount, boolean hasOneKey) {
         PipelineFactory factory = compileTemplate(template, rowCount);
         List<Batch> batches = generateBatches(rowCount, hasOneKey ? 1 : rowCount / 100);
-        long bestNanos = Long.MAX_VALUE;
-        long peakStateBytes = 0;
-        long peakRetainedBytes = 0;
-        for (int run = 0; run < RUN_COUNT; run++) {
-            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            Pipeline pipeline = factory.create();
-            long outputRowCount = 0;
-            for (Batch batch : batches) {
-                pipeline.accept(0, batch);
-                peakStateBytes = Math.max(peakStateBytes, pipeline.estimateStateBytes());
-                outputRowCount +=
-                        pipeline.advance(batch.times()[BATCH_ROW_COUNT - 1] + 1).rowCount();
-                peakRetainedBytes = Math.max(peakRetainedBytes, pipeline.estimateStateBytes());
-            }
-            outputRowCount += pipeline.advance(Timestamps.END).rowCount();
-            bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
-            assertThat(outputRowCount).isPositive();
+        return () -> new MeteredPipeline(factory, batches);
+    }
+
+    /** Returns the run with the median ratio of CPU times. */
+    private static CostPair compareCosts(String template, boolean hasOneKey) {
+        Supplier<MeteredPipeline> smallPipelines = preparePipelines(template, LARGE_ROW_COUNT / 10, hasOneKey);
+        Supplier<MeteredPipeline> largePipelines = preparePipelines(template, LARGE_ROW_COUNT, hasOneKey);
+        return IntStream.range(0, RUN_COUNT)
+                .mapToObj(_ -> runInterleaved(smallPipelines, largePipelines.get()))
+                .sorted(Comparator.comparingDouble(CostPair::computeTimeRatio))
+                .toList()
+                .get(RUN_COUNT / 2);
+    }
+
+    /**
+     * Alternates the batches of {@code large} with those of ten small pipelines. Both sizes so have the same compiled code, the
+     * same contention for the core, and the same total state in the caches.
+     */
+    private static CostPair runInterleaved(Supplier<MeteredPipeline> smallPipelines, MeteredPipeline large) {
+        List<MeteredPipeline> pipelines =
+                Stream.generate(smallPipelines).limit(10).toList();
+        for (int index = 0; index < LARGE_ROW_COUNT / BATCH_ROW_COUNT; index++) {
+            large.processBatch();
+            pipelines.get(index % pipelines.size()).processBatch();
         }
-        return new Cost(bestNanos, Math.max(peakStateBytes, peakRetainedBytes), peakRetainedBytes);
+        List<Cost> costs = pipelines.stream().map(MeteredPipeline::finishRun).toList();
+        long meanNanos = costs.stream().mapToLong(Cost::cpuNanos).sum() / costs.size();
+        return new CostPair(
+                new Cost(
+                        meanNanos,
+                        costs.getFirst().peakStateBytes(),
+                        costs.getFirst().peakRetainedBytes()),
+                large.finishRun());
     }
 
     /** Generates rows that are evenly spaced over 100 s, with uniformly random keys and values. */
