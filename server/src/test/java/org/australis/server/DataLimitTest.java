@@ -93,11 +93,27 @@ class DataLimitTest {
         createTable(joinItems(", c%d BIGINT", columnCount - 1, ""));
 
         assertLimitExceeded(() -> sendRows(createRows(rowCount + 1, columnCount)), "rows or 8388608 values");
-        assertThat(BatchCodec.decode(BatchCodec.encode(createRows(rowCount, columnCount)))
-                        .rowCount())
-                .isEqualTo(rowCount);
-        // A segment at the limit can exhaust the node's heap: see journal/N353-decoded-segment.md.
-        verifyQueries(createRows(rowCount / 4, columnCount), expectValues("SELECT COUNT(*)" + window, rowCount / 4));
+        verifyQueries(createRows(rowCount, columnCount), expectValues("SELECT COUNT(*)" + window, rowCount));
+    }
+
+    @Test
+    void unevenlySpacedRowsAtTheLimitAreReadInSteps() {
+        int rowCount = BatchCodec.MAX_ROW_COUNT - 100;
+        createTable(", c0 BIGINT");
+        verifyQueries(
+                createRowsAt(createColumn(rowCount, row -> row == rowCount - 1 ? Integer.MAX_VALUE : row / 128)),
+                expectValues("SELECT COUNT(*)" + window, rowCount));
+    }
+
+    /** A row of two columns counts as 24 bytes. */
+    @ParameterizedTest
+    @CsvSource({"1398101, true", "1398102, false"})
+    void inputOfOneTimestampHasAtMostAnEighthOfTheHeap(int rowCount, boolean isAccepted) {
+        createTable(", c0 BIGINT");
+        String select = "SELECT COUNT(*)" + window;
+        verifyQueries(
+                createRowsAt(Column.Longs.repeatValue(0, rowCount)),
+                isAccepted ? expectValues(select, rowCount) : expectFailure(select, "memory quota of 33554432"));
     }
 
     @Test
@@ -305,6 +321,11 @@ class DataLimitTest {
         Column[] columns = new Column[columnCount];
         Arrays.setAll(columns, index -> index == 0 ? times : Column.Longs.repeatValue(index, rowCount));
         return new Batch(rowCount, times.values(), columns);
+    }
+
+    private static Batch createRowsAt(Column.Longs times) {
+        int rowCount = times.values().length;
+        return new Batch(rowCount, times.values(), new Column[] {times, Column.Longs.repeatValue(1, rowCount)});
     }
 
     private static Column.Longs createColumn(int rowCount, LongUnaryOperator generator) {

@@ -26,7 +26,7 @@ public final class BatchCodec {
     private static final PhysicalType[] TYPES = PhysicalType.values();
 
     /** Is added to the ordinal of a compact column's type. */
-    private static final int COMPACT_FLAG = 0x40;
+    static final int COMPACT_FLAG = 0x40;
 
     /** Fewer rows save no more bytes than the headers of their blocks take. */
     private static final int MIN_COMPACT_ROW_COUNT = 16;

@@ -126,7 +126,7 @@ final class PackedIntegers {
     }
 
     /** Writes the base and the width for values in {@code [minimum, maximum]}, and returns the width. */
-    private static int writeHeader(WireWriter writer, long minimum, long maximum) {
+    static int writeHeader(WireWriter writer, long minimum, long maximum) {
         int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) + 7) / 8;
         int width = byteCount <= 2 ? byteCount : byteCount <= 4 ? 4 : 8;
         writer.writeLong(minimum);

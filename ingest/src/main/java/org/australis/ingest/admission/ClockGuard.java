@@ -2,9 +2,12 @@ package org.australis.ingest.admission;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.io.Clock;
 import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
@@ -100,14 +103,19 @@ public final class ClockGuard {
         LogEntry.Segment segment = rows.segment();
         TableDefinition table = member.getStore().getColumns().getTable();
         String cause = "boundary " + limit.describeExcess(segment.getFiniteEnd(), clockTime);
-        for (int row = 0; row < rows.rows().rowCount(); row++) {
-            long time = rows.rows().times()[row];
-            if (time >= limit.computeLimit(clockTime)) {
-                cause = "row " + (row + 1) + ", column '"
+        int firstRow = 0;
+        for (Batch range : rows.rows()) {
+            OptionalInt row = IntStream.range(0, range.rowCount())
+                    .filter(index -> range.times()[index] >= limit.computeLimit(clockTime))
+                    .findFirst();
+            if (row.isPresent()) {
+                long time = range.times()[row.getAsInt()];
+                cause = "row " + (firstRow + row.getAsInt() + 1) + ", column '"
                         + table.schema().getField(table.timeColumn()).name() + "': "
                         + limit.describeExcess(time, clockTime);
                 break;
             }
+            firstRow += range.rowCount();
         }
         String stream = member.getStore()
                 .getLogged()

@@ -3,6 +3,7 @@ package org.australis.ingest.admission;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchRanges;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.Coverage;
@@ -89,20 +90,23 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
                                 .isEmpty())) {
             return abandonedRows;
         }
-        Batch rows = source.rows();
         int streamColumn = columns.getTable().streamColumn();
-        for (int row = 0; row < rows.rowCount(); row++) {
-            int index = streamColumn < 0
-                    ? extent.streams().nextSetBit(0)
-                    : columns.findStreamIndex(rows.getColumn(streamColumn), row);
-            long time = rows.times()[row];
-            StreamProgress stream = logged.getStream(index);
-            abandonedRows.set(
-                    row,
-                    stream.getAbandonedSpans().contains(time, time + 1)
-                            || (omitsClosedStreams
-                                    && stream.getState() == StreamState.CLOSED
-                                    && time >= stream.getRowsEnd()));
+        int firstRow = 0;
+        for (Batch rows : source.rows()) {
+            for (int row = 0; row < rows.rowCount(); row++) {
+                int index = streamColumn < 0
+                        ? extent.streams().nextSetBit(0)
+                        : columns.findStreamIndex(rows.getColumn(streamColumn), row);
+                long time = rows.times()[row];
+                StreamProgress stream = logged.getStream(index);
+                abandonedRows.set(
+                        firstRow + row,
+                        stream.getAbandonedSpans().contains(time, time + 1)
+                                || (omitsClosedStreams
+                                        && stream.getState() == StreamState.CLOSED
+                                        && time >= stream.getRowsEnd()));
+            }
+            firstRow += rows.rowCount();
         }
         return abandonedRows;
     }
@@ -111,10 +115,12 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
         if (removedRows.isEmpty()) {
             return source;
         }
-        int[] indexes = IntStream.range(0, source.rows().rowCount())
-                .filter(row -> !removedRows.get(row))
-                .toArray();
-        Batch rows = indexes.length == 0 ? Batch.EMPTY : source.rows().gather(indexes, indexes.length);
+        BatchRanges rows = source.rows().mapRanges((range, firstRow) -> {
+            int[] indexes = IntStream.range(0, range.rowCount())
+                    .filter(row -> !removedRows.get(firstRow + row))
+                    .toArray();
+            return indexes.length == 0 ? Batch.EMPTY : range.gather(indexes, indexes.length);
+        });
         LogEntry.Segment extent = source.segment();
         return SegmentRows.encode(LogEntry.Segment.describe(extent.streams(), extent.from(), extent.to(), rows), rows);
     }

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.batch.RowOrder;
@@ -15,6 +15,7 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
+import org.australis.core.wire.WireReader;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.store.SegmentRows;
@@ -27,6 +28,7 @@ final class SegmentValidator {
     private final TableDefinition table;
     private final BitSet streams;
     private final SourceMessage.Segment message;
+    private int checkedRowCount;
 
     private SegmentValidator(StreamColumns columns, BitSet streams, SourceMessage.Segment message) {
         this.columns = columns;
@@ -42,33 +44,62 @@ final class SegmentValidator {
 
     private SegmentRows validateSegment() {
         checkSpan();
-        Batch received = decodeRows();
-        if (received.isEmpty()) {
-            return SegmentRows.encode(
-                    LogEntry.Segment.createEmpty(streams, message.from(), message.to(), false), received);
+        try {
+            return validateRows(decodeRows());
+        } catch (AustralisException exception) {
+            throw exception.code() == AustralisException.Code.CORRUPT
+                    ? createError(String.valueOf(exception.getMessage()))
+                    : exception;
         }
-        checkColumnTypes(received);
-        Column[] values = received.columns().clone();
+    }
+
+    private SegmentRows validateRows(BatchRanges received) {
         int firstStream = streams.nextSetBit(0);
-        requireSize(computeTextBytes(received, firstStream));
-        boolean changed = received.findTimeColumn() != table.timeColumn();
-        if (streams.cardinality() == 1) {
-            changed |= fillNulls(
-                    values, table.streamColumn(), columns.getStreamValues(), firstStream, received.rowCount());
-            changed |= fillNulls(values, table.siteColumn(), columns.getSiteValues(), firstStream, received.rowCount());
-        } else if (table.streamColumn() < 0) {
+        long textBytes = 0;
+        boolean changed = false;
+        for (Batch range : received) {
+            if (range.isEmpty()) {
+                return SegmentRows.encode(
+                        LogEntry.Segment.createEmpty(streams, message.from(), message.to(), false), range);
+            }
+            checkColumnTypes(range);
+            textBytes += computeTextBytes(range, firstStream);
+            changed |= range.findTimeColumn() != table.timeColumn()
+                    || needsFilling(range, table.streamColumn())
+                    || needsFilling(range, table.siteColumn());
+        }
+        requireSize(textBytes);
+        if (streams.cardinality() > 1 && table.streamColumn() < 0) {
             throw createError(
                     "table '" + table.name() + "' has no stream column, so a segment with rows must have one stream");
         }
-        Batch rows = new Batch(received.rowCount(), received.getLongs(table.timeColumn()), values);
-        for (int column = 0; column < values.length; column++) {
-            checkValues(rows, column);
+        BatchRanges rows = changed ? received.mapRanges((range, _) -> completeRows(range, firstStream)) : received;
+        for (Batch range : rows) {
+            for (int column = 0; column < range.columns().length; column++) {
+                checkValues(range, column);
+            }
+            checkStreamsAndTimes(range, firstStream);
+            checkedRowCount += range.rowCount();
         }
-        checkStreamsAndTimes(rows, firstStream);
         LogEntry.Segment segment = LogEntry.Segment.describe(streams, message.from(), message.to(), rows);
-        byte[] encodedRows = changed ? BatchCodec.encode(rows) : message.rows();
+        byte[] encodedRows = changed ? rows.encodeRows() : message.rows();
         requireSize(encodedRows.length);
         return new SegmentRows(segment, rows, EncodedEntry.encode(segment, encodedRows));
+    }
+
+    private boolean needsFilling(Batch rows, int column) {
+        return column >= 0 && rows.getColumn(column).nulls() != null && streams.cardinality() == 1;
+    }
+
+    private Batch completeRows(Batch rows, int stream) {
+        Column[] values = rows.columns().clone();
+        if (needsFilling(rows, table.streamColumn())) {
+            fillNulls(values, table.streamColumn(), columns.getStreamValues(), stream, rows.rowCount());
+        }
+        if (needsFilling(rows, table.siteColumn())) {
+            fillNulls(values, table.siteColumn(), columns.getSiteValues(), stream, rows.rowCount());
+        }
+        return new Batch(rows.rowCount(), rows.getLongs(table.timeColumn()), values);
     }
 
     /** Returns the size of the text once NULL stream and site names are filled in, without allocating them. */
@@ -118,16 +149,19 @@ final class SegmentValidator {
         }
     }
 
-    private Batch decodeRows() {
+    private BatchRanges decodeRows() {
         if (message.rows().length > SourceMessage.MAX_SEGMENT_BYTES) {
             throw createError("its rows take " + message.rows().length + " bytes; the limit is "
                     + SourceMessage.MAX_SEGMENT_BYTES);
         }
-        try {
-            return BatchCodec.decode(message.rows());
-        } catch (AustralisException exception) {
-            throw createError(String.valueOf(exception.getMessage()));
+        WireReader reader = new WireReader(message.rows());
+        if (BatchRanges.isLargeAndCompact(reader)) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    describeError("it has over " + BatchRanges.MAX_DECODED_VALUE_COUNT
+                            + " values, so its columns must be plain, not compact"));
         }
+        return BatchRanges.read(reader);
     }
 
     private void checkColumnTypes(Batch rows) {
@@ -144,10 +178,8 @@ final class SegmentValidator {
         }
     }
 
-    private static boolean fillNulls(Column[] values, int column, Column streamValues, int stream, int rowCount) {
-        if (column < 0 || values[column].nulls() == null) {
-            return false;
-        }
+    private static void fillNulls(Column[] values, int column, Column streamValues, int stream, int rowCount) {
+
         ColumnBuilder builder = new ColumnBuilder(values[column].physicalType(), rowCount);
         for (int row = 0; row < rowCount; row++) {
             if (values[column].isNull(row)) {
@@ -157,7 +189,6 @@ final class SegmentValidator {
             }
         }
         values[column] = builder.build();
-        return true;
     }
 
     private void checkValues(Batch rows, int column) {
@@ -259,7 +290,7 @@ final class SegmentValidator {
     }
 
     private AustralisException createError(int row, int column, String cause) {
-        return createError("row " + (row + 1) + ", column '"
+        return createError("row " + (checkedRowCount + row + 1) + ", column '"
                 + table.schema().getField(column).name() + "' " + cause);
     }
 

@@ -48,7 +48,7 @@ public final class Sequencer {
         }
         for (StreamSpan gap : gaps) {
             SegmentRows piece = source.cut(gap, store.getColumns());
-            primary.append(piece.encoded(), piece.rows(), originNanos);
+            primary.append(piece.encoded(), piece.rows().findDecodedBatch(), originNanos);
         }
         return outcome;
     }

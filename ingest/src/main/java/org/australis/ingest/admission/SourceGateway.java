@@ -171,7 +171,8 @@ public final class SourceGateway {
                             .segment()
                     : null;
             if (part != null && sequencer.isAdmissible(part)) {
-                member.storeOffer(part.encoded(), part.rows(), session.toLocalNanos(message.originNanos()));
+                member.storeOffer(
+                        part.encoded(), part.rows().findDecodedBatch(), session.toLocalNanos(message.originNanos()));
             }
         } catch (AustralisException refusal) {
             LOG.debug(

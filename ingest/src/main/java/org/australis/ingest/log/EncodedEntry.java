@@ -2,7 +2,7 @@ package org.australis.ingest.log;
 
 import java.util.Arrays;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -30,10 +30,10 @@ public record EncodedEntry(LogEntry entry, byte[] bytes) {
         return new EncodedEntry(LogEntry.read(new WireReader(bytes)), bytes);
     }
 
-    public Batch decodeRows() {
+    public BatchRanges decodeRows() {
         WireReader reader = new WireReader(bytes);
         return LogEntry.read(reader) instanceof LogEntry.Segment segment && segment.rowCount() > 0
-                ? BatchCodec.read(reader)
-                : Batch.EMPTY;
+                ? BatchRanges.read(reader)
+                : BatchRanges.wrapBatch(Batch.EMPTY);
     }
 }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.batch.RowHash;
 import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
@@ -65,14 +66,23 @@ public sealed interface LogEntry {
             long digest)
             implements LogEntry {
         public static Segment describe(BitSet streams, long from, long to, Batch rows) {
+            return describe(streams, from, to, BatchRanges.wrapBatch(rows));
+        }
+
+        public static Segment describe(BitSet streams, long from, long to, BatchRanges ranges) {
             long firstRowTime = Timestamps.END;
             long rowsEnd = Timestamps.BEGINNING;
-            for (int row = 0; row < rows.rowCount(); row++) {
-                firstRowTime = Math.min(firstRowTime, rows.times()[row]);
-                rowsEnd = Math.max(rowsEnd, rows.times()[row] + 1);
+            int rowCount = 0;
+            long digest = 0;
+            for (Batch rows : ranges) {
+                for (int row = 0; row < rows.rowCount(); row++) {
+                    firstRowTime = Math.min(firstRowTime, rows.times()[row]);
+                    rowsEnd = Math.max(rowsEnd, rows.times()[row] + 1);
+                }
+                rowCount += rows.rowCount();
+                digest += RowHash.computeDigest(rows);
             }
-            return new Segment(
-                    streams, from, to, false, rows.rowCount(), firstRowTime, rowsEnd, RowHash.computeDigest(rows));
+            return new Segment(streams, from, to, false, rowCount, firstRowTime, rowsEnd, digest);
         }
 
         public static Segment createEmpty(BitSet streams, long from, long to, boolean abandoned) {

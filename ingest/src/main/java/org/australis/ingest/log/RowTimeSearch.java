@@ -2,7 +2,7 @@ package org.australis.ingest.log;
 
 import java.util.Arrays;
 import java.util.function.LongConsumer;
-import org.australis.core.batch.Batch;
+import java.util.stream.LongStream;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -47,11 +47,16 @@ public final class RowTimeSearch {
         Futures.addCallbacks(
                 log.readEntries(log.findRange(index, index + 1, 1)),
                 entries -> {
-                    Batch rows = entries.getFirst().decodeRows();
-                    Arrays.stream(rows.times(), 0, rows.rowCount())
-                            .filter(time -> span.from() <= time && time < span.to())
-                            .max()
-                            .ifPresent(callback);
+                    LongStream.Builder maxTimes = LongStream.builder();
+                    entries.getFirst()
+                            .decodeRows()
+                            .visitSlices(
+                                    span.from(),
+                                    span.to(),
+                                    rows -> Arrays.stream(rows.times(), 0, rows.rowCount())
+                                            .max()
+                                            .ifPresent(maxTimes));
+                    maxTimes.build().max().ifPresent(callback);
                 },
                 error -> LOG.debug("Cannot read entry {}: {}", index, error.getMessage()));
     }

@@ -3,7 +3,7 @@ package org.australis.ingest.store;
 import java.util.LinkedHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
@@ -15,7 +15,7 @@ final class BatchCache<K> {
     /** What a cache may retain while nothing is loaded. A node can have thousands of idle partitions. */
     private static final long MAX_IDLE_BYTES = 64 << 10;
 
-    private record Entry(Batch batch, long lastUseNanos) {}
+    private record Entry(BatchRanges batch, long lastUseNanos) {}
 
     private final LinkedHashMap<K, Entry> batches = new LinkedHashMap<>(16, 0.75f, true);
     private final Clock clock;
@@ -32,10 +32,10 @@ final class BatchCache<K> {
         this.idleTimeoutNanos = idleTimeoutNanos;
     }
 
-    Batch getOrLoad(K key, Supplier<Batch> loader) {
+    BatchRanges getOrLoad(K key, Supplier<BatchRanges> loader) {
         long now = clock.monotonicNanos();
         Entry cached = batches.get(key);
-        Batch batch = cached == null ? loader.get() : cached.batch();
+        BatchRanges batch = cached == null ? loader.get() : cached.batch();
         batches.put(key, new Entry(batch, now));
         if (cached == null) {
             byteCount += computeWeight(batch);
@@ -74,7 +74,7 @@ final class BatchCache<K> {
         });
     }
 
-    private static long computeWeight(Batch batch) {
+    private static long computeWeight(BatchRanges batch) {
         return batch.estimateBytes() + ENTRY_OVERHEAD_BYTES;
     }
 }

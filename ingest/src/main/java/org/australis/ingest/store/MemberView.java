@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
@@ -52,6 +52,7 @@ public final class MemberView implements PartitionView {
     private final Clock clock;
     private final Scheduler scheduler;
     private final IntactSpans intactSpans;
+    private final StepMemory stepMemory;
     /** Long enough for a relayed heartbeat, and by default short enough to report a stall within a bound of 1 s. */
     private final long sourceTimeoutNanos;
 
@@ -72,6 +73,7 @@ public final class MemberView implements PartitionView {
         clock = environment.clock();
         scheduler = environment.scheduler();
         intactSpans = new IntactSpans(store, scheduler);
+        stepMemory = new StepMemory(environment.capacities());
         sourceTimeoutNanos = 5 * environment.timeouts().heartbeatIntervalNanos();
         readResults = new BatchCache<>(environment, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
     }
@@ -120,7 +122,9 @@ public final class MemberView implements PartitionView {
 
     @Override
     public long findStepEnd(long from, long requestedLimit, int maxRowCount) {
-        long limit = Math.min(requestedLimit, intactSpans.findSpan(from).to());
+        long limit = Math.min(
+                Math.min(requestedLimit, stepMemory.findStepLimit(from)),
+                intactSpans.findSpan(from).to());
         Step step = new Step(from, limit, maxRowCount);
         Long end = stepEnds.get(step);
         if (end == null) {
@@ -164,26 +168,38 @@ public final class MemberView implements PartitionView {
     @Override
     public Batch read(long from, long to, BitSet excludedStreams) {
         requireRetained(from, to);
+        Supplier<Batch> reader = () -> store.readRows(from, to, excludedStreams, stepMemory.createCollector());
         return excludedStreams.isEmpty()
-                ? readResults.getOrLoad(new Span(from, to), () -> store.readRows(from, to, excludedStreams))
-                : store.readRows(from, to, excludedStreams);
+                ? readResults
+                        .getOrLoad(new Span(from, to), () -> BatchRanges.wrapBatch(reader.get()))
+                        .iterator()
+                        .next()
+                : reader.get();
     }
 
     @Override
     public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to, BitSet excludedStreams) {
         requireRetained(from, to);
         StreamColumns columns = store.getColumns();
+        StepMemory.Collector collector = stepMemory.createCollector();
         return readRanges(
                 store.findCommittedRanges(from, to, BACKLOG_READ_BYTES),
-                entry -> entry.entry() instanceof LogEntry.Segment segment
-                        ? columns.excludeStreams(segment, entry.decodeRows().slice(from, to), excludedStreams)
-                        : Batch.EMPTY,
-                List.of());
+                entry -> {
+                    if (entry.entry() instanceof LogEntry.Segment segment) {
+                        entry.decodeRows()
+                                .visitSlices(
+                                        from,
+                                        to,
+                                        slice -> collector.addRows(
+                                                columns.excludeStreams(segment, slice, excludedStreams)));
+                    }
+                },
+                collector);
     }
 
     /** The entries that overlap a span can be far larger than its rows, so each group of them is sliced before the next is read. */
     private CompletableFuture<Supplier<Batch>> readRanges(
-            List<EntryRange> ranges, Function<EncodedEntry, Batch> decoder, List<Batch> earlierSlices) {
+            List<EntryRange> ranges, Consumer<EncodedEntry> decoder, StepMemory.Collector collector) {
         int rangeCount = 0;
         long byteCount = 0;
         while (rangeCount < ranges.size() && byteCount < BACKLOG_READ_BYTES) {
@@ -194,17 +210,17 @@ public final class MemberView implements PartitionView {
                         .map(store.getLog()::readEntries)
                         .toList())
                 .thenCompose(entries -> {
-                    Supplier<List<Batch>> slicer = () -> Stream.concat(
-                                    earlierSlices.stream(),
-                                    entries.stream().flatMap(List::stream).map(decoder))
-                            .toList();
+                    Supplier<List<Batch>> slicer = () -> {
+                        entries.forEach(group -> group.forEach(decoder));
+                        return collector.getBatches();
+                    };
                     if (remainingRanges.isEmpty()) {
                         return CompletableFuture.<Supplier<Batch>>completedFuture(
                                 () -> Batch.concatenate(slicer.get()));
                     }
                     return scheduler
                             .offloadInBackground(slicer)
-                            .thenCompose(slices -> readRanges(remainingRanges, decoder, slices));
+                            .thenCompose(_ -> readRanges(remainingRanges, decoder, collector));
                 });
     }
 

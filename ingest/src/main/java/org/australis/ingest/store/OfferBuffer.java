@@ -40,7 +40,9 @@ final class OfferBuffer {
     @Nullable
     Batch findRows(EncodedEntry entry) {
         SegmentRows offer = entry.entry() instanceof LogEntry.Segment segment ? offers.get(segment) : null;
-        return offer != null && Arrays.equals(offer.encoded().bytes(), entry.bytes()) ? offer.rows() : null;
+        return offer != null && Arrays.equals(offer.encoded().bytes(), entry.bytes())
+                ? offer.rows().findDecodedBatch()
+                : null;
     }
 
     /** Returns the offers that may have rows in {@code [from, to)}. */
@@ -72,7 +74,7 @@ final class OfferBuffer {
     }
 
     private void spillOffer(SegmentRows offer) {
-        overflow.add(offer.segment(), offer.encoded(), offer.rows());
+        overflow.add(offer.segment(), offer.encoded(), offer.rows().findDecodedBatch());
         removeOffer(offer.segment());
     }
 

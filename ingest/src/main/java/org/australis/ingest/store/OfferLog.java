@@ -3,8 +3,10 @@ package org.australis.ingest.store;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EncodedEntry;
@@ -53,30 +55,34 @@ final class OfferLog {
         for (StreamSpan part : StreamSpan.collect(
                 segment.streams(), stream -> getCoverage(stream).findGaps(segment.from(), segment.to()))) {
             SegmentRows piece = source.cut(part, columns);
-            add(piece.segment(), piece.encoded(), piece.rows());
+            add(piece.segment(), piece.encoded(), piece.rows().findDecodedBatch());
         }
     }
 
     /** Returns whether a new entry of the log has other rows than the offers have where they overlap. */
-    boolean contradicts(LogEntry.Segment segment, Supplier<Batch> segmentRows, StreamColumns columns) {
+    boolean contradicts(LogEntry.Segment segment, Supplier<BatchRanges> segmentRows, StreamColumns columns) {
         List<StreamSpan> overlaps = StreamSpan.collect(
                 segment.streams(), stream -> getCoverage(stream).intersect(segment.from(), segment.to()));
         return overlaps.stream().anyMatch(part -> !rows.hasEqualRows(firstIndex, part, segment, segmentRows, columns));
     }
 
-    /** Adds the rows in {@code [from, to)} that {@code logged} does not cover to {@code result}. */
+    /** Passes the rows in {@code [from, to)} that {@code logged} does not cover to {@code result}. */
     void readUnloggedRows(
             long from,
             long to,
             PartitionState logged,
             StreamColumns columns,
             BitSet excludedStreams,
-            List<Batch> result) {
+            Consumer<Batch> result) {
         getLog().visitSegments(firstIndex, from, to, (index, segment) -> {
             for (StreamSpan part :
                     logged.findGaps(segment.streams(), Math.max(from, segment.from()), Math.min(to, segment.to()))) {
-                result.add(columns.excludeStreams(
-                        segment, columns.selectRows(segment, rows.readRows(index), part), excludedStreams));
+                rows.readRows(index)
+                        .visitSlices(
+                                part.from(),
+                                part.to(),
+                                slice -> result.accept(columns.excludeStreams(
+                                        segment, columns.selectRows(segment, slice, part), excludedStreams)));
             }
             return true;
         });

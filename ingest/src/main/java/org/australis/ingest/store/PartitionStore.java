@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.io.Environment;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.storage.SnapshotFile;
@@ -164,7 +165,9 @@ public final class PartitionStore {
         }
         for (StreamSpan part : view.findUnreceivedParts(segment)) {
             SegmentRows piece = new SegmentRows(
-                            segment, decodedRows != null ? decodedRows : encoded.decodeRows(), encoded)
+                            segment,
+                            decodedRows != null ? BatchRanges.wrapBatch(decodedRows) : encoded.decodeRows(),
+                            encoded)
                     .cut(part, getColumns());
             bufferedOffers.add(piece);
             view.addSegment(piece.segment(), originNanos);
@@ -301,21 +304,29 @@ public final class PartitionStore {
         offers.getLog().close();
     }
 
-    Batch readRows(long from, long to, BitSet excludedStreams) {
-        List<Batch> batches = new ArrayList<>();
+    Batch readRows(long from, long to, BitSet excludedStreams, StepMemory.Collector collector) {
         log.visitSegments(0, from, to, (index, segment) -> {
-            Batch batch = getColumns().excludeStreams(segment, rows.readRows(index), excludedStreams);
-            batches.add(from <= segment.firstRowTime() && segment.rowsEnd() <= to ? batch : batch.slice(from, to));
+            Consumer<Batch> sink =
+                    range -> collector.addRows(getColumns().excludeStreams(segment, range, excludedStreams));
+            if (from <= segment.firstRowTime() && segment.rowsEnd() <= to) {
+                rows.readRows(index).forEach(sink);
+            } else {
+                rows.readRows(index).visitSlices(from, to, sink);
+            }
             return true;
         });
         if (!offers.isEmpty()) {
-            offers.readUnloggedRows(from, to, logged, getColumns(), excludedStreams, batches);
+            offers.readUnloggedRows(from, to, logged, getColumns(), excludedStreams, collector::addRows);
         }
         bufferedOffers
                 .findOffers(from, to)
-                .forEach(offer -> batches.add(getColumns()
-                        .excludeStreams(offer.segment(), offer.rows().slice(from, to), excludedStreams)));
-        return Batch.concatenate(batches.reversed());
+                .forEach(offer -> offer.rows()
+                        .visitSlices(
+                                from,
+                                to,
+                                slice -> collector.addRows(
+                                        getColumns().excludeStreams(offer.segment(), slice, excludedStreams))));
+        return Batch.concatenate(collector.getBatches().reversed());
     }
 
     /** Returns the committed segments that may have rows in {@code [from, to)}, as ascending ranges of about {@code rangeBytes}. */

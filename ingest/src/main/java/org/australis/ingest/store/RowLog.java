@@ -3,6 +3,7 @@ package org.australis.ingest.store;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.batch.RowHash;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
@@ -33,7 +34,7 @@ final class RowLog {
     void append(EncodedEntry entry, @Nullable Batch rows) {
         log.append(entry);
         if (rows != null && !rows.isEmpty()) {
-            batchesByIndex.getOrLoad(log.getLastIndex(), () -> rows);
+            batchesByIndex.getOrLoad(log.getLastIndex(), () -> BatchRanges.wrapBatch(rows));
         }
     }
 
@@ -42,7 +43,7 @@ final class RowLog {
         batchesByIndex.removeIf(cachedIndex -> cachedIndex > index);
     }
 
-    Batch readRows(long index) {
+    BatchRanges readRows(long index) {
         return batchesByIndex.getOrLoad(index, () -> log.readEntry(index).decodeRows());
     }
 
@@ -51,7 +52,11 @@ final class RowLog {
      * compares row counts and 64-bit digests, and decodes only segments that the part cuts.
      */
     boolean hasEqualRows(
-            long minIndex, StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
+            long minIndex,
+            StreamSpan part,
+            LogEntry.Segment segment,
+            Supplier<BatchRanges> rows,
+            StreamColumns columns) {
         Fingerprint expected = new Fingerprint();
         expected.add(part, segment, rows, columns);
         return matchesFingerprint(expected, new Fingerprint(), minIndex, part, columns);
@@ -83,11 +88,13 @@ final class RowLog {
         private long rowCount;
         private long digest;
 
-        void add(StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
+        void add(StreamSpan part, LogEntry.Segment segment, Supplier<BatchRanges> rows, StreamColumns columns) {
             if (!tryAddUncut(part, segment)) {
-                Batch selected = columns.selectRows(segment, rows.get(), part);
-                rowCount += selected.rowCount();
-                digest += RowHash.computeDigest(selected);
+                rows.get().visitSlices(part.from(), part.to(), slice -> {
+                    Batch selected = columns.selectRows(segment, slice, part);
+                    rowCount += selected.rowCount();
+                    digest += RowHash.computeDigest(selected);
+                });
             }
         }
 

@@ -1,7 +1,7 @@
 package org.australis.ingest.store;
 
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.BatchRanges;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.StreamSpan;
@@ -11,9 +11,13 @@ import org.australis.ingest.state.StreamSpan;
  *
  * @param encoded the entry of {@code segment}
  */
-public record SegmentRows(LogEntry.Segment segment, Batch rows, EncodedEntry encoded) {
+public record SegmentRows(LogEntry.Segment segment, BatchRanges rows, EncodedEntry encoded) {
     public static SegmentRows encode(LogEntry.Segment segment, Batch rows) {
-        return new SegmentRows(segment, rows, EncodedEntry.encode(segment, BatchCodec.encode(rows)));
+        return encode(segment, BatchRanges.wrapBatch(rows));
+    }
+
+    public static SegmentRows encode(LogEntry.Segment segment, BatchRanges rows) {
+        return new SegmentRows(segment, rows, EncodedEntry.encode(segment, rows.encodeRows()));
     }
 
     /** Decodes an entry, which must be a segment. */
@@ -26,7 +30,7 @@ public record SegmentRows(LogEntry.Segment segment, Batch rows, EncodedEntry enc
         if (part.equalsExtentOf(segment)) {
             return this;
         }
-        Batch partRows = columns.selectRows(segment, rows, part);
+        BatchRanges partRows = rows.mapRanges((range, _) -> columns.selectRows(segment, range, part));
         return encode(LogEntry.Segment.describe(part.streams(), part.from(), part.to(), partRows), partRows);
     }
 }

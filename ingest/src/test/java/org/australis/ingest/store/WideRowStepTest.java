@@ -1,6 +1,7 @@
 package org.australis.ingest.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
@@ -26,7 +27,6 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WideRowStepTest {
     private static final int SEGMENT_ROW_COUNT = 10;
@@ -34,13 +34,25 @@ class WideRowStepTest {
     @ParameterizedTest
     @CsvSource({"1, 40000, 500", "999, 0, 3000"})
     void stepOfWideRowsHasABoundedSize(int textColumnCount, int textLength, int rowCount) {
-        checkSteps(textColumnCount, textLength, rowCount, false);
+        checkSteps(textColumnCount, textLength, rowCount);
     }
 
     @Test
-    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
-    void rowsOfOneTimestampAreReadInBoundedMemory() {
-        checkSteps(1, 1_000_000, SEGMENT_ROW_COUNT, true);
+    void rowsOfOneTimestampBeyondTheQuotaAreRefused() {
+        SimulatedWorld world = new SimulatedWorld(1);
+        world.setCapacities(new Capacities(16_384, 4 << 20, 64 << 10, 32 << 20, 96 << 20, 256 << 20));
+        Schema schema = new Schema(List.of(new Field("ts", DataType.TIMESTAMP), new Field("text", DataType.VARCHAR)));
+        int streamCount = 34;
+        PartitionStore store = createStore(world, schema, streamCount);
+        for (int index = 0; index < streamCount; index++) {
+            store.append(createSegment(schema, index, 0, "x".repeat(100_000), true), null, PartitionView.NO_ORIGIN);
+        }
+        store.commit(store.getLog().getLastIndex());
+
+        assertThatThrownBy(() -> store.getView().read(0, 1)).hasMessageContaining("memory quota of 33554432");
+        assertThatThrownBy(() -> world.await(store.getView().readBacklog(0, 1, new BitSet()), 60 * Timestamps.SECOND)
+                        .get())
+                .hasMessageContaining("memory quota of 33554432");
     }
 
     @Test
@@ -77,16 +89,13 @@ class WideRowStepTest {
         return store;
     }
 
-    private static void checkSteps(int textColumnCount, int textLength, int rowCount, boolean hasEqualTimes) {
+    private static void checkSteps(int textColumnCount, int textLength, int rowCount) {
         List<Field> fields = new ArrayList<>(List.of(new Field("ts", DataType.TIMESTAMP)));
         IntStream.range(0, textColumnCount).forEach(index -> fields.add(new Field("c" + index, DataType.VARCHAR)));
         Schema schema = new Schema(fields);
         PartitionStore store = createStore(new SimulatedWorld(1), schema, 1);
         for (int from = 0; from < rowCount; from += SEGMENT_ROW_COUNT) {
-            store.append(
-                    createSegment(schema, 0, from, "x".repeat(textLength), hasEqualTimes),
-                    null,
-                    PartitionView.NO_ORIGIN);
+            store.append(createSegment(schema, 0, from, "x".repeat(textLength), false), null, PartitionView.NO_ORIGIN);
         }
 
         int readRowCount = 0;
