@@ -13,7 +13,7 @@ lost with its `synced-*` file looked never synced.
 a checkpoint and no `synced-*` file is unrepaired. No fix is possible for the rest, because two histories leave the same bytes: a
 synced record of b29907f that is truncated or zeroed equals a torn one.
 A pause of b29907f is logged as ordinary empty segments, and its checkpoint has no trace of it. `PauseMigration` now derives
-it from the retained entries (`PauseMigrationTest`), which reads every chunk's index once at the upgrade. It runs only if b29907f wrote the oldest chunk. A trimmed pause
+it from the retained entries (`PauseMigrationTest`), which reads every chunk's index once at the upgrade. It runs if b29907f wrote the oldest chunk or created the table, so it also covers entries that were copied to a new member. A trimmed pause
 leaves the same state as input without rows.
 
 **Test.** `RecordFileRecoveryTest.flippedBitInTheLastRecordOfTheFirstReleaseIsDamage`,

@@ -18,9 +18,12 @@ all chunks. A chunk of version 1 is sealed at the first append, which gives it a
 behind the commits. That entry may be a stream's creation or a term's start, so the later ones have no defined meaning. If every member has
 such damage, `FORCE RECOVERY` leaves those spans open for their sources.
 
-**Open for version 1.** If a sealed chunk has lost its index, the entries after the last damage are now counted back from its summary. Without a summary, or between two
-damaged ranges, nothing stored says how many entries the damage covers: one long entry and several short ones leave the same bytes. A guessed index would make
-replicas differ. `ChunkVersionTest.entriesAfterSeveralDamagedOnesAreKeptInAnUnsealedChunk` is expected to fail.
+**Version 1.** If a sealed chunk has lost its index, the entries after the last damage are counted back from its summary. In an unsealed chunk, a run of intact entries is
+located by the checkpoint: where that covers a segment but not the next, the first is its last entry.
+
+**Open, and no fix is possible.** For any other run, nothing stored says how many entries the damage covers: one long entry and several short ones leave the same bytes. Nor is
+the end of the file the checkpoint's index, since the chunk may be from an older backup. A guessed index would duplicate rows once another holder fills the gap.
+`ChunkVersionTest.entriesAfterSeveralDamagedOnesAreKeptInAnUnsealedChunk` is expected to fail.
 
 **Tests.** `DamagedEntryTest.membersRepairDifferentSectorsOfTheLastChunk`, `.rowsAfterASectorThatEveryMemberHasLostStayReadable` and
 `.rowsAfterAnEntryThatEveryMemberHasLostStayReadable`; `ChunkVersionTest` for version 1.

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.ClockSkew;
@@ -65,7 +66,12 @@ final class HostedPartition implements Member.Listener {
         String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
         long retentionNanos =
                 retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
-        store = new PartitionStore(endpoint.environment(), directory, table, maxChunkBytes);
+        store = new PartitionStore(
+                endpoint.environment(),
+                directory,
+                table,
+                maxChunkBytes,
+                TableIdentityEntry.findCreationTime(catalog.getSnapshot(), table.name()) == 0);
         scrubber = new LogScrubber(endpoint.environment(), store.getLog());
         member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
         sequencer = new Sequencer(member);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
@@ -40,7 +41,11 @@ final class ChunkDirectory {
      *
      * @param lastSyncedStart no chunk that begins after this index has an acknowledged entry; 0 if that is unknown
      */
-    List<Chunk> openChunks(long checkpointIndex, long checkpointRowsEnd, long lastSyncedStart) {
+    List<Chunk> openChunks(
+            long checkpointIndex,
+            long checkpointRowsEnd,
+            Predicate<LogEntry.Segment> isInCheckpoint,
+            long lastSyncedStart) {
         List<Long> starts = new ArrayList<>();
         for (String name : storage.list(path)) {
             if (name.endsWith(TEMPORARY_SUFFIX)) {
@@ -69,8 +74,10 @@ final class ChunkDirectory {
                         eraseFile(chunkPath, syncTracker.get());
                         continue;
                     }
-                    List<Chunk> runs = createSalvage(chunkPath, checkpointIndex)
-                            .copyRuns(firstIndex, findPriorRowsEnd(chunks, firstIndex), checkpointRowsEnd);
+                    ChunkSalvage salvage = createSalvage(chunkPath, checkpointIndex);
+                    salvage.setCheckpointTest(isInCheckpoint);
+                    List<Chunk> runs =
+                            salvage.copyRuns(firstIndex, findPriorRowsEnd(chunks, firstIndex), checkpointRowsEnd);
                     if (!isLast && starts.get(index + 1) <= checkpointIndex + 1) {
                         RecordFile.quarantineFile(storage, chunkPath, exception);
                     } else {

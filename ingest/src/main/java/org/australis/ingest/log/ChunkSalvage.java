@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.RecordFile;
@@ -20,6 +21,7 @@ final class ChunkSalvage {
     private final RecordFile source;
     private final LongFunction<String> targetPaths;
     private final long checkpointIndex;
+    private Predicate<LogEntry.Segment> isInCheckpoint = _ -> false;
     private SpanSet omittedIndexes = new SpanSet();
     private final List<Chunk> runs = new ArrayList<>();
     private @Nullable Chunk currentRun;
@@ -40,6 +42,11 @@ final class ChunkSalvage {
         this.source = source;
         this.targetPaths = targetPaths;
         this.checkpointIndex = checkpointIndex;
+    }
+
+    /** Sets the test of whether a segment's index is at most {@code checkpointIndex}. */
+    void setCheckpointTest(Predicate<LogEntry.Segment> test) {
+        isInCheckpoint = test;
     }
 
     /** Leaves out the entries that other chunks hold. */
@@ -141,7 +148,7 @@ final class ChunkSalvage {
         long indexPosition = trailer == null ? 0 : trailer.readLong();
         byte[] summary = trailer == null ? null : source.tryRead(trailer.readLong());
         if (summary == null) {
-            return source.size();
+            return skipToCheckpointRun(damagePosition, maxRowsEnd);
         }
         long endIndex =
                 sourceFirstIndex + ChunkSummary.read(new WireReader(summary)).entryCount();
@@ -149,8 +156,7 @@ final class ChunkSalvage {
         long runPosition = source.size();
         long position = damagePosition;
         while (position < indexPosition) {
-            runPosition = source.findNextRecord(
-                    position, reader -> (reader.readByte() & 0xFF) < LogEntry.Type.values().length);
+            runPosition = findEntryWithoutHeader(position);
             position = runPosition;
             for (runIndex = endIndex; position < indexPosition && source.tryRead(position) != null; runIndex--) {
                 position += source.readRecordSize(position);
@@ -159,10 +165,50 @@ final class ChunkSalvage {
         if (position != indexPosition || runIndex <= nextIndex || runIndex > checkpointIndex + 1) {
             return source.size();
         }
+        return startRun(runIndex, runPosition, maxRowsEnd);
+    }
+
+    /** Like {@link #skipDamage} for an unsealed chunk of version 1. Of two adjacent segments, the checkpoint covers only the first if that is its last entry. */
+    private long skipToCheckpointRun(long damagePosition, long maxRowsEnd) {
+        for (long position = findEntryWithoutHeader(damagePosition);
+                position < source.size();
+                position = findEntryWithoutHeader(position)) {
+            long runPosition = position;
+            boolean isPreviousCovered = false;
+            for (long runIndex = checkpointIndex + 1; runIndex > nextIndex && position < source.size(); runIndex--) {
+                byte[] payload = source.tryRead(position);
+                if (payload == null || !Chunk.isEntry(payload)) {
+                    break;
+                }
+                LogEntry.Segment segment = tryDecodeSegment(payload);
+                if (isPreviousCovered && segment != null && !isInCheckpoint.test(segment)) {
+                    return startRun(runIndex, runPosition, maxRowsEnd);
+                }
+                isPreviousCovered = segment != null && isInCheckpoint.test(segment);
+                position += RecordFile.RECORD_OVERHEAD_BYTES + payload.length;
+            }
+        }
+        return source.size();
+    }
+
+    private long startRun(long runIndex, long runPosition, long maxRowsEnd) {
         currentRun = null;
         nextIndex = runIndex;
         rowsEnd = Math.max(rowsEnd, maxRowsEnd);
         return runPosition;
+    }
+
+    private long findEntryWithoutHeader(long position) {
+        return source.findNextRecord(position, reader -> (reader.readByte() & 0xFF) < LogEntry.Type.values().length);
+    }
+
+    /** The payload may be a summary whose index and trailer are damaged. */
+    private static LogEntry.@Nullable Segment tryDecodeSegment(byte[] payload) {
+        try {
+            return LogEntry.read(new WireReader(payload)) instanceof LogEntry.Segment segment ? segment : null;
+        } catch (AustralisException _) {
+            return null;
+        }
     }
 
     /** The summary follows a damaged index, and has no tag. It begins with the number of the entries before it. */

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
@@ -54,6 +55,7 @@ public final class EntryLog {
      * @param checkpointIndex the log continues after this index if its files end earlier; entries after a later gap are
      *     taken out of use
      * @param checkpointRowsEnd a time after every row up to {@code checkpointIndex}
+     * @param isInCheckpoint whether a stored segment's index is at most {@code checkpointIndex}
      * @param rangeDirectory the directory of the synced range, or null if the log is deleted at each start
      */
     public EntryLog(
@@ -62,6 +64,7 @@ public final class EntryLog {
             long maxChunkBytes,
             long checkpointIndex,
             long checkpointRowsEnd,
+            Predicate<LogEntry.Segment> isInCheckpoint,
             @Nullable String rangeDirectory) {
         this.storage = environment.storage();
 
@@ -70,7 +73,8 @@ public final class EntryLog {
         directory = new ChunkDirectory(storage, path, groupSync::trackSync);
         SyncedRange storedRange = rangeDirectory == null ? null : new SyncedRange(storage, rangeDirectory);
         long lastSyncedStart = storedRange == null ? 0 : storedRange.getLast();
-        List<Chunk> storedChunks = directory.openChunks(checkpointIndex, checkpointRowsEnd, lastSyncedStart);
+        List<Chunk> storedChunks =
+                directory.openChunks(checkpointIndex, checkpointRowsEnd, isInCheckpoint, lastSyncedStart);
         try {
             long nextIndex = checkpointIndex + 1;
             for (Chunk chunk : storedChunks) {

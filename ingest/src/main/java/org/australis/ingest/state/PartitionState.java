@@ -131,6 +131,12 @@ public final class PartitionState {
         return time;
     }
 
+    /** Returns whether the span of a segment is present for all its streams. */
+    public boolean containsSegment(LogEntry.Segment segment) {
+        return segment.streams().length() <= streams.size()
+                && findGaps(segment.streams(), segment.from(), segment.to()).isEmpty();
+    }
+
     /** Returns the parts of a segment that are absent. */
     public List<StreamSpan> findGaps(BitSet segmentStreams, long from, long to) {
         return StreamSpan.collect(

@@ -28,7 +28,8 @@ final class OfferLog {
 
     OfferLog(Environment environment, String path, long maxChunkBytes) {
         environment.storage().delete(path);
-        rows = new RowLog(environment, new EntryLog(environment, path, maxChunkBytes, 0, Timestamps.BEGINNING, null));
+        rows = new RowLog(
+                environment, new EntryLog(environment, path, maxChunkBytes, 0, Timestamps.BEGINNING, _ -> false, null));
     }
 
     boolean isEmpty() {
@@ -92,10 +93,7 @@ final class OfferLog {
     void releaseCommitted(PartitionState committed) {
         while (!isEmpty()
                 && getLog().getEntry(firstIndex) instanceof LogEntry.Segment segment
-                && segment.streams().length() <= committed.getStreams().size()
-                && committed
-                        .findGaps(segment.streams(), segment.from(), segment.to())
-                        .isEmpty()) {
+                && committed.containsSegment(segment)) {
             firstIndex++;
         }
         if (isEmpty()) {

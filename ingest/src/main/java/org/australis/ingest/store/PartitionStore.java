@@ -56,6 +56,16 @@ public final class PartitionStore {
 
     /** Opens or creates the copy in {@code directory}. Call {@link #flush} and wait for it before appending. */
     public PartitionStore(Environment environment, String directory, TableDefinition table, long maxChunkBytes) {
+        this(environment, directory, table, maxChunkBytes, false);
+    }
+
+    /** If {@code isTableOfFirstRelease}, a later release may have copied entries of the first one into this log. */
+    public PartitionStore(
+            Environment environment,
+            String directory,
+            TableDefinition table,
+            long maxChunkBytes,
+            boolean isTableOfFirstRelease) {
         this.table = table;
         checkpoints = new CheckpointFiles(
                 environment, directory, EntryLog.findIntactEnd(environment.storage(), directory + "/log", directory));
@@ -66,12 +76,13 @@ public final class PartitionStore {
                 maxChunkBytes,
                 committed.getLastIndex(),
                 committed.getRowsEnd(),
+                committed::containsSegment,
                 directory);
         rows = new RowLog(environment, log);
         trimmedDigests = new TrimmedDigests(environment.storage(), directory + "/digests", log);
         try {
             if (checkpoints.needsMigration()) {
-                PauseMigration.markAbandonedSpans(log, committed);
+                PauseMigration.markAbandonedSpans(log, committed, isTableOfFirstRelease);
             }
             logged = replayUncommittedEntries();
             offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);

@@ -28,11 +28,11 @@ final class PauseMigration {
         undecidedStreams.set(0, state.getStreams().size());
     }
 
-    /** Reads the indexes of the chunks that {@code state} covers, if the first release has written the oldest. */
-    static void markAbandonedSpans(EntryLog log, PartitionState state) {
+    /** Reads the indexes of the chunks that {@code state} covers, if the first release has created the table or written the oldest. */
+    static void markAbandonedSpans(EntryLog log, PartitionState state, boolean isTableOfFirstRelease) {
         PauseMigration migration = new PauseMigration(state);
         try {
-            if (!log.beginsInFirstRelease()) {
+            if (!isTableOfFirstRelease && !log.beginsInFirstRelease()) {
                 return;
             }
             for (long index = log.getContiguousStart(); index <= state.getLastIndex(); index++) {

@@ -5,6 +5,7 @@ import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.australis.core.io.Environment;
 import org.australis.core.storage.FileFormat;
@@ -76,6 +77,24 @@ class ChunkVersionTest {
     }
 
     @Test
+    void entriesAfterSeveralDamagedOnesAreKeptIfTheCheckpointEndsAmongThem() {
+        RecordFile file = RecordFile.open(environment.storage(), PATH, new FileFormat("AILG", 1));
+        file.append(createEntry(ENTRY_COUNT + 1).bytes());
+        file.append(createEntry(ENTRY_COUNT + 2).bytes());
+        file.sync(file::close);
+        world.runFor(SECOND);
+        damageSecondAndThirdEntry();
+
+        EntryLog log = openLog(ENTRY_COUNT + 1);
+
+        assertThat(log.getGaps()).containsExactly(new LogGap(2, 4, BEGINNING));
+        for (int index = 4; index <= ENTRY_COUNT + 2; index++) {
+            assertThat(log.readEntry(index).bytes())
+                    .isEqualTo(createEntry(index).bytes());
+        }
+    }
+
+    @Test
     void summaryAfterADamagedIndexIsNoEntry() {
         sealChunkAndDamageIndex();
 
@@ -104,10 +123,18 @@ class ChunkVersionTest {
     }
 
     private EntryLog openLog(long checkpointIndex) {
-        return new EntryLog(environment, "log", 1 << 20, checkpointIndex, BEGINNING, null);
+        return new EntryLog(
+                environment,
+                "log",
+                1 << 20,
+                checkpointIndex,
+                BEGINNING,
+                segment -> segment.to() <= checkpointIndex,
+                null);
     }
 
     private static EncodedEntry createEntry(int index) {
-        return EncodedEntry.encode(new LogEntry.Fence(index));
+        return EncodedEntry.encode(
+                LogEntry.Segment.createEmpty(BitSet.valueOf(new long[] {1}), index - 1L, index, false));
     }
 }

@@ -21,11 +21,13 @@ import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Span;
 import org.australis.core.wire.WireWriter;
+import org.australis.ingest.log.Chunk;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.PartitionState;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,6 +63,19 @@ class PauseMigrationTest {
             store.flush(store::close);
             world.runFor(SECOND);
         }
+    }
+
+    @Test
+    void pausesThatTheSecondReleaseHasCopiedAreAbandonedSpans() {
+        Chunk chunk = Chunk.create(storage, "copy/log/0000000000000000001.log", 1, BEGINNING);
+        ENTRIES.forEach(entry -> chunk.append(EncodedEntry.encode(entry)));
+        chunk.unload();
+        writeCheckpoint(6);
+
+        PartitionStore store = new PartitionStore(process.getEnvironment(), "copy", TABLE, 64 << 10, true);
+
+        assertThat(store.getLogged().getStream(0).getAbandonedSpans().toList())
+                .containsExactly(new Span(10, 20), new Span(30, 40));
     }
 
     private void writeChunk(int firstIndex) {

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 /** The entries that the comparison of a resent segment visits. */
 class SegmentLookupTest {
     private final SimulatedWorld world = new SimulatedWorld(1);
-    private final EntryLog log =
-            new EntryLog(world.addProcess("node", "region").start(), "log", 16 << 10, 0, Timestamps.BEGINNING, null);
+    private final EntryLog log = new EntryLog(
+            world.addProcess("node", "region").start(), "log", 16 << 10, 0, Timestamps.BEGINNING, _ -> false, null);
 
     @Test
     void aLookupVisitsOnlyTheSegmentsOfItsStreamsInLoadedAndUnloadedChunks() {
