@@ -94,6 +94,9 @@ final class HistoryCopier implements PeerSession.Handler {
         }
         if (createRequest().gaps().isEmpty() || !replica.isMember() || replica.getDiskSpace() != DiskSpace.AMPLE) {
             disconnect();
+            // A member may copy the entries before this round could continue.
+            triedHolders.clear();
+            holdersWithoutEntry.clear();
         } else if (replica.getObserverNanos() >= deadlineNanos) {
             if (session != null && session.isOpen()) {
                 messageTimeoutNanos *= 2;
