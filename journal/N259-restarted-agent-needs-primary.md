@@ -5,8 +5,11 @@ Status: open
 **Found by** the storage tester, a model, in an attempt to break the fix of K21. The region's query was stalled until healing, and the record was then exact.
 
 **Cause.** `StreamPump` sends new spans only after a primary has admitted the repeated ones, so that a conflicting input adds nothing. Standbys have no primary. Once they
-know of their eviction, they also give no stream status, which `ingest` needs to start.
+know of their eviction, they also gave no stream status, which `ingest` needs to start.
 
-**Fix.** None was tried. Standbys would have to answer status requests, and the agent would have to send live copies before the admission.
+**Fixed: the status.** If no member answers, a standby describes the streams. Its frontiers may be old, so statements do not use them.
 
-**Test.** `RestartedRegionTest.restartedAgentGetsTheStatusOfItsStreams` shows the second cause, and is expected to fail.
+**Open: repeated input,** as of `--follow`. A standby lacks the spans that were committed after its eviction, so it cannot tell whether the input conflicts with them. The
+source would need segments that it sends only as live copies and discards at a conflict. That was not built: it changes when spooled rows are deleted, for rows that are only late.
+
+**Tests.** `RestartedRegionTest.restartedAgentGetsTheStatusOfItsStreams`. `.repeatedInputOfARestartedAgentIsAdmitted` is expected to fail.

@@ -1,9 +1,9 @@
 package org.australis.ingest.streams;
 
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -46,14 +46,16 @@ public final class PartitionCaller {
         return call(entry.id(), () -> listMembers(entry), method, request, timeoutNanos);
     }
 
-    private <Q, R> CompletableFuture<R> call(PartitionId id, Supplier<List<String>> members, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+    private <Q, R> CompletableFuture<R> call(
+            PartitionId id, Supplier<List<String>> members, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
         CompletableFuture<R> result = new CompletableFuture<>();
         startRound(id, members, method, request, endpoint.monotonicNanos() + timeoutNanos, result);
         return result;
     }
 
     private List<String> listMembers(PartitionEntry entry) {
-        PartitionEntry localEntry = catalog.getSnapshot().find(PartitionEntry.KIND, entry.id().toString());
+        PartitionEntry localEntry =
+                catalog.getSnapshot().find(PartitionEntry.KIND, entry.id().toString());
         return (localEntry != null && localEntry.supersedes(entry) ? localEntry : entry).members();
     }
 
@@ -61,10 +63,16 @@ public final class PartitionCaller {
      * Returns the time from which every member of {@code partitions} has all rows after it has applied {@code minCatalogVersion},
      * or {@code Timestamps.END} if one does not answer within the timeout.
      */
-    public CompletableFuture<Long> fetchRetainedFrom(List<PartitionEntry> partitions, long minCatalogVersion, long timeoutNanos) {
+    public CompletableFuture<Long> fetchRetainedFrom(
+            List<PartitionEntry> partitions, long minCatalogVersion, long timeoutNanos) {
         return Futures.collectAll(partitions.stream()
-                        .flatMap(entry -> entry.members().stream().map(member -> call(entry.id(), () -> List.of(member),
-                                StreamMethods.GET_RETAINED_FROM, new StreamMethods.RetentionRequest(entry.id(), minCatalogVersion), timeoutNanos)))
+                        .flatMap(entry -> entry.members().stream()
+                                .map(member -> call(
+                                        entry.id(),
+                                        () -> List.of(member),
+                                        StreamMethods.GET_RETAINED_FROM,
+                                        new StreamMethods.RetentionRequest(entry.id(), minCatalogVersion),
+                                        timeoutNanos)))
                         .toList())
                 .thenApply(times -> times.stream().reduce(Timestamps.BEGINNING, Math::max))
                 .exceptionally(_ -> Timestamps.END);
@@ -90,23 +98,39 @@ public final class PartitionCaller {
     public CompletableFuture<List<StreamMethods.Description>> describePartitions(
             List<PartitionEntry> partitions, boolean includeStreams, long timeoutNanos) {
         return Futures.collectAll(partitions.stream()
-                        .map(entry -> call(
-                                        entry,
-                                        StreamMethods.DESCRIBE,
-                                        new StreamMethods.DescribeRequest(entry.id(), includeStreams),
-                                        timeoutNanos)
+                        .map(entry -> describePartition(entry, includeStreams, timeoutNanos)
                                 .thenApply(Optional::of)
                                 .exceptionally(_ -> Optional.empty()))
                         .toList())
                 .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
     }
 
+    /** If no member answers, the standbys describe the streams, so that a source in their region can start during a split. */
+    private CompletableFuture<StreamMethods.Description> describePartition(
+            PartitionEntry entry, boolean includeStreams, long timeoutNanos) {
+        StreamMethods.DescribeRequest request = new StreamMethods.DescribeRequest(entry.id(), includeStreams);
+        CompletableFuture<StreamMethods.Description> description =
+                call(entry, StreamMethods.DESCRIBE, request, timeoutNanos);
+        if (!includeStreams || entry.standbys().isEmpty()) {
+            return description;
+        }
+        CompletableFuture<StreamMethods.Description> standbyDescription =
+                call(entry.id(), entry::standbys, StreamMethods.DESCRIBE, request, timeoutNanos);
+        return description.exceptionallyCompose(_ -> standbyDescription);
+    }
+
     private <Q, R> void startRound(
-PartitionId id, Supplier<List<String>> members, RpcMethod<Q, R> method, Q request, long deadlineNanos, CompletableFuture<R> result) {
+            PartitionId id,
+            Supplier<List<String>> members,
+            RpcMethod<Q, R> method,
+            Q request,
+            long deadlineNanos,
+            CompletableFuture<R> result) {
         long timeoutNanos = Math.min(ROUND_TIMEOUT_NANOS, deadlineNanos - endpoint.monotonicNanos());
         Futures.addCallbacks(
                 HedgedCall.start(
-                        endpoint.scheduler(), members.get(),
+                        endpoint.scheduler(),
+                        members.get(),
                         endpoint.timeouts().failureTimeoutNanos(),
                         timeoutNanos,
                         node -> endpoint.rpc().call(node, method, request, ROUND_TIMEOUT_NANOS)),

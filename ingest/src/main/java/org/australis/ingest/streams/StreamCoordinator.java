@@ -45,7 +45,8 @@ public final class StreamCoordinator {
 
     public CompletableFuture<StreamMethods.Description> describe(StreamMethods.DescribeRequest request) {
         PartitionState committed = store.getCommitted();
-        requireCopy();
+        // The status of a standby may be old. A source can resume from it, but a statement must not use its times.
+        requireCopy(request.includeStreams() ? member.acceptsOffers() : member.isMember());
         long clockTime = member.getClocks().getMedianTime();
         long syncNanos = member.getMaxSyncNanos();
         List<ClusterStatus.StreamStatus> statuses = new ArrayList<>();
@@ -72,9 +73,8 @@ public final class StreamCoordinator {
                     stream.getRowsEnd(),
                     stream.getRestoreTime()));
         }
-        return CompletableFuture.completedFuture(new StreamMethods.Description(
-                SiteTimes.computeLatest(store.getLogged(), clockTime),
-                statuses));
+        return CompletableFuture.completedFuture(
+                new StreamMethods.Description(SiteTimes.computeLatest(store.getLogged(), clockTime), statuses));
     }
 
     public CompletableFuture<Long> getRetainedFrom(StreamMethods.RetentionRequest request, long catalogVersion) {
@@ -92,7 +92,11 @@ public final class StreamCoordinator {
     }
 
     private void requireCopy() {
-        if (!member.isMember() || store.getCommitted().getStreams().isEmpty()) {
+        requireCopy(member.isMember());
+    }
+
+    private void requireCopy(boolean hasRole) {
+        if (!hasRole || store.getCommitted().getStreams().isEmpty()) {
             throw createUnavailableError("the node has no copy");
         }
         if (member.isRestored()) {
