@@ -4,14 +4,14 @@ Status: open
 
 **Found** in the journal ([temporal-join](temporal-join.md)).
 
-**Cause.** A version of any age can be current, and the log is trimmed only by time. A spool evicts only input that is older than its stage's
+**Cause.** A version of any age can be current, and the log is trimmed only by time. A spool evicted only input that is older than its stage's
 lookback, which is unbounded for a temporal join, `LAG` and `ROWS`.
 
-**Considered, and not built.**
+**Fixed: spools.** Such a stage now evicts beyond its quota too, and a standby keeps the whole quota. The cost: a revision or a new tentative lane that starts from the
+stable lane then lacks the evicted input until the correction.
 
-- Compaction needs a snapshot of current versions that all members agree on and that new members copy, and a limit on `start` in the catalog.
-- Evicting regardless of the lookback is a small change, and stable output would stay exact. But a revision or a new tentative lane starts from the
-  stable lane, would read the gap, and would lack reachable input until the fault ends. It saves only a constant factor of disk, since the ingest
-  members must keep the same rows for as long as the stage is blocked.
+**Open: keyed tables.** Compaction was not built. No version can be removed without changing a result: a later query can join rows of any age, also of a table that
+does not exist yet, and the docs promise it every version. So it needs a `retention` for keyed tables, which is a new feature, with a snapshot of the current versions that all
+members agree on and that new members copy.
 
-**Test.** Both tests of `VersionedTableDiskTest` are expected to fail.
+**Test.** `VersionedTableDiskTest`, of which `versionsThatEndedBeforeTheDefaultRetentionAreTrimmed` is expected to fail.

@@ -69,10 +69,14 @@ final class BacklogController {
             postponesFetches = !postponesFetches;
             inputs.setFetchPostponed(postponesFetches);
         }
+        long lookback = query.getStage(id.stage()).lookback();
+        // No lane can warm up beside an eviction then, so a standby keeps its whole quota too.
+        boolean hasUnboundedLookback = lookback == Timestamps.END;
         if (now >= nextSampleNanos) {
             nextSampleNanos = now + REVISION_HISTORY_NANOS;
             neededFrom = Timestamps.subtract(
-                    sampledLiveFrontier, query.getStage(id.stage()).lookback());
+                    sampledLiveFrontier,
+                    hasUnboundedLookback ? query.getEntry().plan().startLookback() : lookback);
             sampledLiveFrontier = liveFrontier;
         }
         if (isBehind && role.isFarBehind(now)) {
@@ -83,7 +87,9 @@ final class BacklogController {
             }
             long activeQuotaBytes =
                     now - lastRedoNanos < MIN_BLOCKED_NANOS ? REDO_QUOTA_FACTOR * quotaBytes : quotaBytes;
-            inputs.applyQuota(role.isStandby() ? quotaBytes / STANDBY_QUOTA_DIVISOR : activeQuotaBytes, neededFrom);
+            inputs.applyQuota(
+                    role.isStandby() && !hasUnboundedLookback ? quotaBytes / STANDBY_QUOTA_DIVISOR : activeQuotaBytes,
+                    neededFrom);
         } else if (isBehind) {
             inputs.applyQuota(quotaBytes, Timestamps.BEGINNING);
         }

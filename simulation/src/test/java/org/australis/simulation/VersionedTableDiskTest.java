@@ -44,7 +44,6 @@ class VersionedTableDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K25", withExceptions = AssertionError.class)
     void joinWithASilentTableKeepsItsSpoolQuota() {
         script.createQuery(
                 "q",
