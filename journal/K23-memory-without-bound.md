@@ -16,14 +16,17 @@ Status: open
 | Replays of many queries | They take turns (`RecomputationMemory`). Counting a step's input once was not enough, since its state can be larger. | `NodeMemoryTest.replaysOfLargeWindowsTakeTurns` |
 | Reference tables: 24 queries held 83 MB for one of 1.6 MB | Programs share the decoded table and its indexes. | `NodeMemoryTest.queriesOfOneReferenceTableFitTheHeapTogether` |
 | One reference table of 4 MiB, or several | They are counted; see [N351](N351-reference-table-memory.md). | `DataLimitTest.referenceTablesAreLimitedInEncodedSizeAndInMemory` |
+| Indexes of reference tables for range conditions and `ORDER BY` | They are counted, with 12 bytes per row. | The same |
+| Input rows of one timestamp | Beyond an eighth of the heap, the query fails alone (`StepMemory`). Passing them to the operators in parts was rejected: a step reads its input before it runs on another thread, and holds it to repeat itself. | `DataLimitTest.inputOfOneTimestampHasAtMostAnEighthOfTheHeap`, `WideRowStepTest` |
 | Caches of idle tables | They expire. | `NodeMemoryTest.idleTablesReleaseTheirCaches` |
 | A redo exceeds a quota that the live run met | A step whose input could fill the quota is repeatable. `StateGrowth` is an estimate, not a proof. | `StepSizeTest.tablesOfTheTimestampsOfABacklogMayExceedTheQuota` |
 
 **Open parts.**
 
-- The indexes of reference tables for range conditions, the input rows of one timestamp, segments in transit and the caches of active tables are not counted. The shares add up to more than the heap.
+- Segments in transit between nodes and the caches of active tables are not counted. The shares add up to more than the heap. In one run, 16 clients that sent 16 MiB each
+  to 16 tables at once did not stop any of three nodes with 256 MiB.
 - `LAG` and `ROWS` keep every key until the quota fails the query. The planner cannot know that keys are bounded, and a refusal would
   break documented queries.
 - The case of 65,536 streams was not examined.
 
-**Test.** `NodeMemoryTest.queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning` and `WideRowStepTest.rowsOfOneTimestampAreReadInBoundedMemory` are expected to fail.
+**Test.** `NodeMemoryTest.queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning` is expected to fail.

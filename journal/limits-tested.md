@@ -1,17 +1,19 @@
 # Tests of the documented limits
 
 The goal: each limit is tested just below and just above, at the default heap, live and in a replay. Below it the result is exact. Above it
-the request is refused or the query fails alone, with its reason. Only the first table comes close to all of that. The new tests found
+the request is refused or the query fails alone, with its reason. Only the first table and the limits of queries reach all of that. The new tests found
 [N350](N350-array-text.md), [N351](N351-reference-table-memory.md) and [N352](N352-limits-misstated.md).
 
 ## Data: a process with a heap of 256 MiB, live and in a replay
 
-All are in `DataLimitTest`. The cluster has one node, so no segment at a limit is replicated. The replay is a query with `start = 'earliest'`, not a restart.
+All are in `DataLimitTest`. Its cluster has one node, and the replay is a query with `start = 'earliest'`. `ReplicatedLimitTest` replicates the
+segments of the first two rows to three such processes, and replays them after all were killed.
 
 | Limit | Below | Above | Test |
 |---|---|---|---|
 | Segment and row: 16 MiB | At the limit | 1 byte more | `segmentAndRowHaveAtMost16Mebibytes` |
-| Batch: 4,194,304 rows, 8,388,608 values | A quarter of the limits. At the limits only the codec is tested, since a node can exit ([N353](N353-decoded-segment.md), open). | 1 row more | `segmentHasALimitedNumberOfRowsAndValues` |
+| Batch: 4,194,304 rows, 8,388,608 values | At the limits | 1 row more | `segmentHasALimitedNumberOfRowsAndValues` |
+| Input of one timestamp: 32 MiB | At the limit | 1 row more | `inputOfOneTimestampHasAtMostAnEighthOfTheHeap` |
 | Columns: 1,000 of a table, 8,192 of a result | At the limits | 1 more | `tableHasAtMost1000ColumnsAndAResult8192` |
 | Computed text: 1 MiB, in seven functions | At the limit | 1 or 2 bytes more | `computedTextOfOverOneMebibyteIsNull` |
 | Computed text of a row: 32 MiB | 24 MiB; the quota is 29 MiB | 33 MiB | `rowWithOver32MebibytesOfComputedTextFailsItsQuery` |
@@ -26,7 +28,9 @@ The Java client refuses the oversized segments before it sends them. Only `Segme
 | Limit | Test | Not covered |
 |---|---|---|
 | HTTP: body, values, segments before and after merging, stream names | `HttpLimitTest`, on a process with 256 MiB | No query reads the rows. |
-| Window, gap, frame and join bound; `HOP`, `CUMULATE`; `ROWS`, `LAG`; `LIMIT`; grouping sets; select list; tokens and nesting of a `SELECT`; 300 items; levels of an expression; length of a pattern | `StatementLimitTest`, row by row and in one step | A node and its heap |
+| Window, gap, frame and join bound; `HOP`, `CUMULATE`; `ROWS`, `LAG`, `LEAD`; `LIMIT`; grouping sets; select list; tokens and nesting of a `SELECT`; 300 items; levels of an expression; length of a pattern | `StatementLimitTest`, row by row and in one step; `QueryLimitTest`, live and in a replay on a process with 256 MiB | Each has two input rows. |
+| N of a top-N. A larger one is an ordinary ranking, and not refused as the docs said. | `StatementLimitTest` | A node and its heap |
+| 1,000 tokens, 256 sites of a token | `TokenLimitTest` | A node and its heap |
 | Characters and statements of a script; names of streams and sites | `StatementLimitTest` | Only parsed. `RequestMemoryTest` sends a script of 16 MiB. |
 | Line of a file; title lines | `InputReaderTest` | |
 
@@ -50,14 +54,13 @@ These were matched by their names and assertions on messages, and not all were r
 
 ## No test found
 
-- N of a top-N, offset of `LEAD`, 1,000 levels of a plan's JSON, 32 MiB of a `LATERAL` sort key.
-- 24 MiB of the compressed catalog, 32 MiB of a transaction, 1,000 tokens, 256 sites of a token.
+- 1,000 levels of a plan's JSON, 32 MiB of a `LATERAL` sort key.
+- 24 MiB of the compressed catalog, 32 MiB of a transaction.
 - Both sides of 64 MiB and 25 MiB of a message, partly received messages, the snapshots' share of the heap.
 - 8 KiB of HTTP headers, 1,000 HTTP connections, the HTTP timeouts.
 - 250,000 unacknowledged segments, 16 GiB of a spool, 1,024 senders, 1,000,000 remembered alert ids, 1,000 nodes of a local cluster.
 
 ## Slow near the limits
 
-Each step searches, and may decode, every whole segment that overlaps it, so the time is quadratic in a segment's rows. One segment of
-4,194,304 rows took about 5 s for a live run and a replay. Six in a row, or four that overlap, did not finish within 40 s. Six overlapping ones of a
-million rows gave the exact count in 70 s. The node did not exit in these runs.
+One segment of 4,194,304 rows takes about 2 s for a live run and a replay. Each step of a replay, or of segments that overlap, reads each whole
+entry again, so that time is still quadratic. Before [N353](N353-decoded-segment.md) was fixed, six overlapping segments of a million rows took 70 s; that was not measured again.

@@ -210,11 +210,30 @@ class DataLimitTest {
         assertLimitExceeded(() -> loadReferenceTable("r", 4_194_000, 256), "a quarter of the node's heap");
         loadReferenceTable("r", 1_048_569, Integer.MAX_VALUE);
         verifyQueries(createRows(1, 2), expectValues(template.formatted("r"), 1));
+        assertLimitExceeded(
+                () -> createQuery(
+                        "refused",
+                        "SELECT c0 FROM " + table + ", LATERAL (SELECT id FROM r WHERE id = c0 ORDER BY id LIMIT 1)"),
+                "a quarter of the node's heap");
         loadReferenceTable("r2", 100_000, Integer.MAX_VALUE);
         assertLimitExceeded(() -> createQuery("refused", template.formatted("r2")), "a quarter of the node's heap");
         purgeQueries();
         createQuery("accepted", template.formatted("r2"));
         assertThat(readRecord("accepted").getLongs(0)).containsExactly(1);
+    }
+
+    /** Each table takes 16 MB when decoded. */
+    @Test
+    void purgedQueriesReleaseTheirReferenceTables() {
+        createTable(", c0 BIGINT");
+        sendRows(createRows(1, 2));
+        for (int index = 0; index < 14; index++) {
+            client.executeSql("CREATE REFERENCE TABLE purged" + index + " (id BIGINT)");
+            loadReferenceTable("purged" + index, 1_000_000, 1);
+            createQuery("unmatched", "SELECT c0 FROM " + table + " JOIN purged" + index + " ON id = c0");
+            assertThat(readRecord("unmatched").rowCount()).isZero();
+            purgeQueries();
+        }
     }
 
     private void loadReferenceTable(String name, int rowCount, int keyCount) {
@@ -295,6 +314,10 @@ class DataLimitTest {
     }
 
     private Batch readRecord(String query) {
+        return readRecord(client, query);
+    }
+
+    static Batch readRecord(AustralisClient client, String query) {
         List<Batch> batches = new ArrayList<>();
         try (Subscriber subscriber = client.subscribe(query, BEGINNING)) {
             subscriber.forEachRemaining(event -> {
@@ -306,7 +329,7 @@ class DataLimitTest {
         return Batch.concatenate(batches);
     }
 
-    private static Batch createTextRow(int length) {
+    static Batch createTextRow(int length) {
         byte[] text = new byte[length];
         Arrays.fill(text, (byte) 'x');
         long[] times = {0};
@@ -316,7 +339,7 @@ class DataLimitTest {
     }
 
     /** Returns 128 rows per timestamp. Each further column holds its index, and so takes no bytes per encoded row. */
-    private static Batch createRows(int rowCount, int columnCount) {
+    static Batch createRows(int rowCount, int columnCount) {
         Column.Longs times = createColumn(rowCount, row -> row / 128);
         Column[] columns = new Column[columnCount];
         Arrays.setAll(columns, index -> index == 0 ? times : Column.Longs.repeatValue(index, rowCount));

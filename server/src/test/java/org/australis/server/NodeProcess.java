@@ -16,7 +16,7 @@ import org.australis.core.io.Futures;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.NodeJvmOptions;
 
-/** A cluster of one process, with the JVM options and the default heap of a local cluster's node. */
+/** One process, with the JVM options and the default heap of a local cluster's node. */
 final class NodeProcess implements AutoCloseable {
     private static final int HEAP_MEBIBYTES = 256;
     private static final HttpClient HTTP = HttpClient.newBuilder()
@@ -29,14 +29,19 @@ final class NodeProcess implements AutoCloseable {
     private final Path logFile;
     private final Process process;
 
+    /** Creates a cluster of this node alone. */
     NodeProcess(Path path) throws IOException {
-        directory = TestCluster.createDirectory(path, 1);
-        logFile = path.resolve("node.log");
+        this(path, TestCluster.createDirectory(path, 1), "n0");
+    }
+
+    NodeProcess(Path path, ClusterDirectory directory, String name) throws IOException {
+        this.directory = directory;
+        logFile = path.resolve(name + ".log");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(NodeJvmOptions.listOptions(HEAP_MEBIBYTES, 1));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
-        command.addAll(List.of("--cluster", path.toString(), "--name", "n0"));
+        command.addAll(List.of("--cluster", path.toString(), "--name", name));
         process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())

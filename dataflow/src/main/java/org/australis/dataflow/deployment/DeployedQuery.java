@@ -1,12 +1,13 @@
 package org.australis.dataflow.deployment;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 public final class DeployedQuery {
     /** One batch per reference table, by the identity of its catalog entry's bytes, so that queries share its indexes. */
-    private static final Map<Object, Batch> DECODED_TABLES = Collections.synchronizedMap(new WeakHashMap<>());
+    private static final Map<Object, WeakReference<Batch>> DECODED_TABLES = new WeakHashMap<>();
+
+    /** Keeps the values of {@link #DECODED_TABLES} that this query reads. */
+    private final Map<String, Batch> referenceTables = new ConcurrentHashMap<>();
 
     private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
 
@@ -355,12 +359,22 @@ public final class DeployedQuery {
     }
 
     private Map<String, Batch> loadReferenceTables() {
-        Map<String, Batch> tables = new HashMap<>();
+
         for (String name : entry.plan().referenceTables()) {
             byte[] bytes = Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name))
                     .batch();
-            tables.put(name, DECODED_TABLES.computeIfAbsent(bytes, _ -> BatchCodec.decode(bytes)));
+            referenceTables.put(name, findOrDecodeTable(bytes));
         }
-        return tables;
+        return Map.copyOf(referenceTables);
+    }
+
+    private static synchronized Batch findOrDecodeTable(byte[] bytes) {
+        WeakReference<Batch> reference = DECODED_TABLES.get(bytes);
+        Batch rows = reference == null ? null : reference.get();
+        if (rows == null) {
+            rows = BatchCodec.decode(bytes);
+            DECODED_TABLES.put(bytes, new WeakReference<>(rows));
+        }
+        return rows;
     }
 }

@@ -3,8 +3,10 @@ package org.australis.engine.join;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,6 +24,8 @@ import org.australis.engine.stateless.StatelessOperator;
 
 /** Executes {@link PlanNode.ReferenceJoin}. The table is indexed once, as a chunk in which every row has the same time. */
 public final class ReferenceJoinOperator implements StatelessOperator {
+    public static final int VALUE_INDEX_BYTES_PER_ROW = ValueIndex.BYTES_PER_ROW;
+
     private record IndexKey(List<Integer> tableKeys, int columnCount) {}
 
     /** All programs of a process share the index of a table, for as long as any uses it. */
@@ -47,6 +51,24 @@ public final class ReferenceJoinOperator implements StatelessOperator {
                 LookupMatcher.Program.compile(node, node.type(), node.keys(), condition, node.limit());
         List<LookupSide.Part> table = tableRows.isEmpty() ? List.of() : List.of(findOrIndexTable(node, tableRows));
         return () -> new ReferenceJoinOperator(program, table);
+    }
+
+    /** Returns a key for each sorted index that the node may add to the index of its join keys. Equal keys share one. */
+    public static Set<Object> listValueIndexKeys(PlanNode.ReferenceJoin node) {
+        int leftCount = node.input().schema().size();
+        Set<Object> keys = new HashSet<>();
+        ValueBand band = node.condition() == null ? null : ValueBand.findBand(node.condition(), leftCount);
+        if (band != null) {
+            keys.add(band.columns().right());
+        }
+        NearestSearch.Distance distance =
+                node.limit() == null || node.limit().order().isEmpty()
+                        ? null
+                        : NearestSearch.Distance.matchTerm(node.limit().order().getFirst(), leftCount);
+        if (distance != null) {
+            keys.add(distance.right());
+        }
+        return keys;
     }
 
     private static synchronized LookupSide.Part findOrIndexTable(PlanNode.ReferenceJoin node, Batch rows) {

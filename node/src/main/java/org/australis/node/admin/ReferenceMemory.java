@@ -17,8 +17,10 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
 import org.australis.core.wire.WireReader;
+import org.australis.engine.join.ReferenceJoinOperator;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that decoded reference tables and their indexes take. The bound is for the whole cluster, since any node can
@@ -30,14 +32,18 @@ final class ReferenceMemory {
     /** Beside its sorted copy of a row, an index holds a time, a hash, up to two bucket offsets and a match flag. */
     private static final int INDEX_BYTES_PER_ROW = 24;
 
-    /** The joins that agree in these share one index on a node. */
-    private record Index(String table, List<Integer> keys, int columnCount) {}
+    /** The joins that agree in these share one index on a node. One with a {@code valueKey} orders the rows of the one without. */
+    private record Index(
+            String table,
+            List<Integer> keys,
+            int columnCount,
+            @Nullable Object valueKey) {}
 
     private ReferenceMemory() {}
 
     /** Throws LIMIT_EXCEEDED if no query could read a table with {@code encodedRows}. It does not decode them. */
     static void checkTable(String name, Schema schema, byte[] encodedRows) {
-        requireSize(estimateTableBytes(schema, encodedRows, 1), "reference table '" + name + "' and one index");
+        requireSize(estimateTableBytes(schema, encodedRows, 1, 0), "reference table '" + name + "' and one index");
     }
 
     /** Throws LIMIT_EXCEEDED if {@code plan} adds an index, and the indexes of all queries then exceed the bound. */
@@ -49,7 +55,14 @@ final class ReferenceMemory {
         Set<Index> indexes = new HashSet<>();
         snapshot.list(QueryEntry.KIND).forEach(query -> indexes.addAll(findIndexes(query.plan())));
         if (indexes.addAll(addedIndexes)) {
-            List<String> tables = indexes.stream().map(Index::table).toList();
+            List<String> tables = indexes.stream()
+                    .filter(index -> index.valueKey() == null)
+                    .map(Index::table)
+                    .toList();
+            List<String> valueIndexTables = indexes.stream()
+                    .filter(index -> index.valueKey() != null)
+                    .map(Index::table)
+                    .toList();
             requireSize(
                     tables.stream()
                             .distinct()
@@ -59,7 +72,8 @@ final class ReferenceMemory {
                                             .schema(),
                                     snapshot.get(ReferenceTableEntry.KIND, table)
                                             .batch(),
-                                    Collections.frequency(tables, table)))
+                                    Collections.frequency(tables, table),
+                                    Collections.frequency(valueIndexTables, table)))
                             .sum(),
                     "the reference tables of all queries that are not purged, with an index for each set of join keys,");
         }
@@ -77,8 +91,10 @@ final class ReferenceMemory {
         while (!pendingNodes.isEmpty()) {
             PlanNode node = pendingNodes.remove();
             if (node instanceof PlanNode.ReferenceJoin join) {
-                indexes.add(new Index(
-                        join.table(), join.tableKeys(), join.tableSchema().size()));
+                int columnCount = join.tableSchema().size();
+                indexes.add(new Index(join.table(), join.tableKeys(), columnCount, null));
+                ReferenceJoinOperator.listValueIndexKeys(join)
+                        .forEach(key -> indexes.add(new Index(join.table(), join.tableKeys(), columnCount, key)));
             }
             if (visitedNodes.add(node)) {
                 pendingNodes.addAll(node.inputs());
@@ -87,7 +103,7 @@ final class ReferenceMemory {
         return indexes;
     }
 
-    private static long estimateTableBytes(Schema schema, byte[] encodedRows, int indexCount) {
+    private static long estimateTableBytes(Schema schema, byte[] encodedRows, int indexCount, int valueIndexCount) {
         long rowCount = new WireReader(encodedRows).readCount(BatchCodec.MAX_ROW_COUNT);
         long rowBytes = Long.BYTES;
         long textBytes = 0;
@@ -96,7 +112,9 @@ final class ReferenceMemory {
             rowBytes += type == PhysicalType.LONG || type == PhysicalType.DOUBLE ? Long.BYTES : Integer.BYTES;
             textBytes = type == PhysicalType.BYTES ? encodedRows.length : textBytes;
         }
-        return (rowCount * rowBytes + textBytes) * (1 + indexCount) + rowCount * INDEX_BYTES_PER_ROW * indexCount;
+        return (rowCount * rowBytes + textBytes) * (1 + indexCount)
+                + rowCount * INDEX_BYTES_PER_ROW * indexCount
+                + rowCount * ReferenceJoinOperator.VALUE_INDEX_BYTES_PER_ROW * valueIndexCount;
     }
 
     private static void requireSize(long byteCount, String subject) {
