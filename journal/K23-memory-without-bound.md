@@ -18,6 +18,7 @@ Status: open
 | One reference table of 4 MiB, or several | They are counted; see [N351](N351-reference-table-memory.md). | `DataLimitTest.referenceTablesAreLimitedInEncodedSizeAndInMemory` |
 | Indexes of reference tables for range conditions and `ORDER BY` | They are counted, with 12 bytes per row. | The same |
 | Input rows of one timestamp | Beyond an eighth of the heap, the query fails alone (`StepMemory`). Passing them to the operators in parts was rejected: a step reads its input before it runs on another thread, and holds it to repeat itself. | `DataLimitTest.inputOfOneTimestampHasAtMostAnEighthOfTheHeap`, `WideRowStepTest` |
+| 65,536 streams | None was needed any more. | `StreamLimitTest` |
 | Caches of idle tables | They expire. | `NodeMemoryTest.idleTablesReleaseTheirCaches` |
 | A redo exceeds a quota that the live run met | A step whose input could fill the quota is repeatable. `StateGrowth` is an estimate, not a proof. | `StepSizeTest.tablesOfTheTimestampsOfABacklogMayExceedTheQuota` |
 
@@ -27,6 +28,5 @@ Status: open
   to 16 tables at once did not stop any of three nodes with 256 MiB.
 - `LAG` and `ROWS` keep every key until the quota fails the query. The planner cannot know that keys are bounded, and a refusal would
   break documented queries.
-- The case of 65,536 streams was not examined.
 
 **Test.** `NodeMemoryTest.queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning` is expected to fail.

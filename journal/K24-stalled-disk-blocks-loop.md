@@ -11,5 +11,7 @@ memory.
 
 **Fix.** None was tried. Throwing at a full queue would fail queries on a disk that is merely slow. A fix needs back pressure in
 every writer, and prefetches in recovery, warm-up and spool reads.
+Treating a writer without progress as a failing one was designed, and not built. A short timeout would restart the stages of a backfill on a slow disk again and again,
+a long one leaves the pause, and neither helps a read or an append that the writer has already begun.
 
 **Test.** Expected to fail: `DiskRecoveryTest.appendToAFullQueueReturnsWhileTheDiskIsStalled`.

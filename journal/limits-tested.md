@@ -27,7 +27,8 @@ The Java client refuses the oversized segments before it sends them. Only `Segme
 
 | Limit | Test | Not covered |
 |---|---|---|
-| HTTP: body, values, segments before and after merging, stream names | `HttpLimitTest`, on a process with 256 MiB | No query reads the rows. |
+| 65,536 streams | `StreamLimitTest`, live and in a replay on a process with 256 MiB | Replication |
+| HTTP: request line, headers, body, values, segments before and after merging, stream names | `HttpLimitTest`, on a process with 256 MiB | No query reads the rows. |
 | Window, gap, frame and join bound; `HOP`, `CUMULATE`; `ROWS`, `LAG`, `LEAD`; `LIMIT`; grouping sets; select list; tokens and nesting of a `SELECT`; 300 items; levels of an expression; length of a pattern | `StatementLimitTest`, row by row and in one step; `QueryLimitTest`, live and in a replay on a process with 256 MiB | Each has two input rows. |
 | N of a top-N. A larger one is an ordinary ranking, and not refused as the docs said. | `StatementLimitTest` | A node and its heap |
 | 1,000 tokens, 256 sites of a token | `TokenLimitTest` | A node and its heap |
@@ -43,7 +44,6 @@ These were matched by their names and assertions on messages, and not all were r
 | Stable state of all fragments | `MemoryQuotaTest`, on a process with 256 MiB |
 | Scans, tentative lanes, recomputations | `LaneMemoryTest`, `NodeMemoryTest`, simulated at 64 MiB |
 | Event streams' results; requests in progress; tables, views and queries of a cluster; uncompressed catalog; a script's results and schema changes; tokens of a statement | `RequestMemoryTest`, on a process with 256 MiB |
-| 65,536 streams | `RequestMemoryTest`: 30,000 work, 70,000 are refused |
 | Segment with filled stream values | `SegmentSizeTest` |
 | Input and output of a step; divided batches and messages | `WideRowStepTest`, `StepSizeTest`, `LargeResultTest`, `LargeMessageTest` |
 | 500,000 terms; 16 MiB of a plan | `PlanSizeTest` |
@@ -57,7 +57,7 @@ These were matched by their names and assertions on messages, and not all were r
 - 1,000 levels of a plan's JSON, 32 MiB of a `LATERAL` sort key.
 - 24 MiB of the compressed catalog, 32 MiB of a transaction.
 - Both sides of 64 MiB and 25 MiB of a message, partly received messages, the snapshots' share of the heap.
-- 8 KiB of HTTP headers, 1,000 HTTP connections, the HTTP timeouts.
+- 1,000 HTTP connections, the HTTP timeouts.
 - 250,000 unacknowledged segments, 16 GiB of a spool, 1,024 senders, 1,000,000 remembered alert ids, 1,000 nodes of a local cluster.
 
 ## Slow near the limits

@@ -2,8 +2,13 @@ package org.australis.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.function.IntFunction;
@@ -63,6 +68,25 @@ class HttpLimitTest {
 
         assertRefused("named", segments + "," + formatSegment(1000, "\"streams\":[\"0\"]"), "100000 stream names");
         commitSegments("named", segments);
+    }
+
+    @Test
+    void requestLineHasAtMost4KibibytesAndHeaders8() throws IOException {
+        assertThat(sendPaddedRequest(4096, 8192)).startsWith("HTTP/1.1 401");
+        assertThat(sendPaddedRequest(4097, 8192)).startsWith("HTTP/1.1 413");
+        assertThat(sendPaddedRequest(4096, 8193)).startsWith("HTTP/1.1 413");
+    }
+
+    /** Sends no token, and returns the status line. The sizes exclude line ends. */
+    private static String sendPaddedRequest(int lineBytes, int headerBytes) throws IOException {
+        URI uri = URI.create(node.directory.readConfig().getNode("n0").url());
+        try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+            String request = "GET /v1/queries/%s/events HTTP/1.1\r\nHost: h\r\nX: %s\r\n\r\n"
+                    .formatted("x".repeat(lineBytes - 32), "x".repeat(headerBytes - 10));
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
+                    .readLine();
+        }
     }
 
     private static void createTable(String table, int columnCount) {
