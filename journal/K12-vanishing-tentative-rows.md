@@ -10,6 +10,7 @@ Known from [incomparable-versions](incomparable-versions.md). The stable record 
 |---|---|---|---|
 | A replacement | The subscriber discarded its whole feed, and the replica that it then reached could lack that input. | It discards only what is beyond the boundary. | `HeldVersionsTest` |
 | The Python client reconnects | It undid all tentative rows. | It stores them in a temporary database. An earlier version stays until one is complete, or has all of its rows and lacks no other input. | `test_held_versions.py` |
+| Two versions name the same absent site | A label named sites, not spans, so `VersionMerger` took any revision with the same or fewer sites. | See [absent spans](#absent-spans). | `VersionMergerTest`, `IncomparableVersionsTest.revisionOverLessInputOfTheSameSitesRemovesNoDeliveredRow` |
 
 The docs of cc10a336 promised that undo of all rows. The client now undoes each span when it is replaced, which is an upgrade step.
 
@@ -17,16 +18,27 @@ The docs of cc10a336 promised that undo of all rows. The client now undoes each 
 
 | Case | Cause |
 |---|---|
-| Two versions name the same absent site | A label names sites, not spans, so `VersionMerger` takes any revision with an equal label. |
+| The absent spans are overstated | A stage unites those of all segments within its lookback, also of different upstream versions and of the partitions of a later stage. A reader has at most 8 spans of a site. |
 | A site is added | A replica that does not know the site omits it from its label. |
 | A stage omits reachable input | It follows one of two incomparable versions, by their weight. |
 | Another HTTP program reconnects, or Python does with rows beyond a replacement that is not yet stable | The next node does not know what was delivered, and an event does not name the version that produced it. |
 
-No rule that selects one version at the subscriber can fix the first case. A sum of 5 and then of 3, with one label, can mean less input or a further
-negative value, and the [lineage](K10-mixed-lineages.md) tells only that the inputs differ. Ordering them needs the absent spans of each site in every label.
+## Absent spans
 
-**Failed attempt.** A prototype kept an incomplete version unless its own replica revised it, or the new one had all of its rows. In 31 seeds with splits and silent
-sources, it kept a further version 4,061 times, each with rows that the other version lacked. Without it, those seeds lost no input, even without `exemptMask`, nor did
-62 seeds with all faults. The rule also misses a replica whose own input shrinks. It was not adopted, and the check C5 keeps `exemptMask`.
+Without `exemptMask`, 4 of 93 random seeds lost tuples, and 11 of 50 whose queries were all windowed counts. Typically two replicas revise one window
+while a backlog arrives, and the revision over less of it arrives last.
 
-Test, expected to fail: `VersionMergerTest.versionWithLessInputOfTheSameSiteRemovesNoRow`, for the first case only.
+Each entry of a label now has the absent event-time spans of its sites. The subscriber discards a revision that only lacks more, and keeps both
+versions if each has input that the other lacks. Three details were each found by failing seeds:
+
+- A gap in a scan's feed lacks the whole pane that is open at its start.
+- The partitions of a stage lack different spans, so there is a list for each fragment that reads the site. Their union left 12 of 15 seeds failing.
+- A live segment can arrive inside a hole, so one span per site is not enough.
+
+**Cost.** A label has about 15 bytes more per region, reading fragment and span. It is sent when it changes. A stage also revises when only the spans of
+its input have shrunk. An aggregate has two versions more often.
+
+**Failed attempt.** A prototype kept an incomplete version unless its own replica revised it, or the new one had all of its rows. In 31 seeds
+it kept a further version 4,061 times, and it missed a replica whose own input shrinks.
+
+Test, expected to fail: `VersionMergerTest.versionThatDoesNotKnowAnAddedSiteRemovesNoRow`, for an added site only.

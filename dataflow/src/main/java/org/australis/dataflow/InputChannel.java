@@ -5,10 +5,13 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.exchange.OpenWindows;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.lane.ChannelLineage;
+import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 
 /** One upstream feed of a stage replica, spooled to the local disk until the stable lane has read it. */
@@ -21,6 +24,9 @@ final class InputChannel implements InputProgress {
     private final Supplier<MissingInput> producerSupplier;
     private final Supplier<List<String>> replicaSupplier;
     private boolean mustBeContinuous;
+    private OpenWindows windows = OpenWindows.NONE;
+    private long gapStart = Timestamps.BEGINNING;
+    private long gapReadEnd = Timestamps.BEGINNING;
 
     /**
      * Creates a channel.
@@ -51,6 +57,12 @@ final class InputChannel implements InputProgress {
     void requireContinuity(String directory) {
         mustBeContinuous = true;
         receiver.followOneReplica(directory);
+    }
+
+    /** Sets the windows of the scan that produces the feed. */
+    void setOpenWindows(OpenWindows newWindows) {
+        windows = newWindows;
+        receiver.setOpenWindows(newWindows);
     }
 
     /** As {@code FragmentInput.listLineages}. */
@@ -121,8 +133,16 @@ final class InputChannel implements InputProgress {
             missing.add(
                     feed.findGaps(from, to).isEmpty()
                             ? describeAbsence().withCause(MissingInput.Cause.BACKLOG)
-                            : describeAbsence());
+                            : describeGap(from, to));
         }
+    }
+
+    /** A gap lacks the whole window that is open at its start. Consecutive reads of one gap get equal results. */
+    private MissingInput describeGap(long from, long to) {
+        gapStart = from == gapReadEnd ? gapStart : from;
+        gapReadEnd = to;
+        return describeAbsence()
+                .withSpan(AbsentSpans.createOpenSpan(windows.grid().roundDown(gapStart), windows.lookback()));
     }
 
     void close() {

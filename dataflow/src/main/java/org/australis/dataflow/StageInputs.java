@@ -435,7 +435,7 @@ final class StageInputs implements FragmentInput {
                     OutputGrid.findScanGrid(query.getEntry().plan(), scan), scan.lookback(), mustBeContinuous);
             for (InputChannel channel : added) {
                 scanReceivers.add(channel.getReceiver());
-                channel.getReceiver().setOpenWindows(windows);
+                channel.setOpenWindows(windows);
             }
         }
     }

@@ -12,6 +12,8 @@ import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber gets the versions of two replicas, each of which has input that the other lacks. */
 class IncomparableVersionsTest {
@@ -27,6 +29,19 @@ class IncomparableVersionsTest {
         network.heal(split);
         network.split(List.of("r2"), List.of("r1", "r3", "r4", "r5"));
         simulation.runFor(15 * SECOND);
+        simulation.verify();
+    }
+
+    /** The replicas and partitions revise the same windows at different times, while the input behind the early source arrives. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void revisionOverLessInputOfTheSameSitesRemovesNoDeliveredRow(int parallelism) {
+        Simulation simulation = new Simulation(
+                1,
+                new Topology(3, 2, 1),
+                List.of(QuerySpec.of(QueryTemplate.HOP, "placement = 'scattered'", "parallelism = " + parallelism)));
+        simulation.getSource(1).setClockOffset(40);
+        simulation.runFor(8 * SECOND);
         simulation.verify();
     }
 

@@ -19,7 +19,7 @@ public sealed interface QueryEvent {
      *
      * @param rows the rows of all versions. Those that several versions share occur once.
      * @param missing the input that any version lacks
-     * @param versions oldest first. There are several if each has input that the others lack, as when replicas reach different regions.
+     * @param versions oldest first, except that one precedes those whose absent sites include its own. There are several if each has input that the others lack, as when replicas reach different regions.
      */
     record Tentative(long from, long to, Batch rows, List<MissingInput> missing, List<Version> versions)
             implements QueryEvent {

@@ -1,12 +1,12 @@
 package org.australis.client.subscriber;
 
-import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -201,7 +201,9 @@ public final class QuerySubscription {
         }
         long frontier = feed.getStableFrontier();
         for (AdminMethods.FailedSpan span : described.failedSpans()) {
-            if (span.from() <= frontier && frontier < span.to() && (span.isContinuation() || (receiver != null && receiver.hasEndedWith(span.reason())))) {
+            if (span.from() <= frontier
+                    && frontier < span.to()
+                    && (span.isContinuation() || (receiver != null && receiver.hasEndedWith(span.reason())))) {
                 fail(new AustralisException(AustralisException.Code.CONFLICT, span.reason()));
             }
         }
@@ -439,9 +441,11 @@ public final class QuerySubscription {
         long frontier = currentFeed.getStableFrontier();
         updateStall();
         deliverEvents();
-String name = queryName.toLowerCase(Locale.ROOT);
-String failure = Stream.of(FeedReceiver.describeCompleteDrop(name), FeedReceiver.describeDropAfterFailure(name))
- .filter(current::hasEndedWith).findFirst().orElse(current.findFailure());
+        String name = queryName.toLowerCase(Locale.ROOT);
+        String failure = Stream.of(FeedReceiver.describeCompleteDrop(name), FeedReceiver.describeDropAfterFailure(name))
+                .filter(current::hasEndedWith)
+                .findFirst()
+                .orElse(current.findFailure());
         long retainedFrom = Math.max(current.findRetainedFrom(), description.start());
         if (paused || frontier >= current.getSpanEnd()) {
             return;
@@ -486,12 +490,12 @@ String failure = Stream.of(FeedReceiver.describeCompleteDrop(name), FeedReceiver
                     query.maxDelayNanos(), describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
             // Output without an origin postpones a stall, but is no evidence that the output is current.
             long overdueOriginNanos = endpoint.monotonicNanos() - query.maxDelayNanos() + POLL_PERIOD_NANOS;
-            boolean hasLiveOutputJustStopped = cause != null
+            boolean hasLiveOutputStopped = cause != null
                     && cause.isEmpty()
                     && receiver.getNewestOriginNanos() < overdueOriginNanos
-                    && receiver.getNewestOriginNanos() > overdueOriginNanos - query.maxDelayNanos();
+                    && receiver.getNewestOriginNanos() != OriginTimeline.NO_ORIGIN;
             statusTracker.recordBacklog(
-                    receiver.isBehind(query.maxDelayNanos()) || hasLiveOutputJustStopped
+                    receiver.isBehind(query.maxDelayNanos()) || hasLiveOutputStopped
                             ? describeOutput(query, MissingInput.Cause.BACKLOG, feed.getStableFrontier())
                             : null);
             if (cause != null && cause.isEmpty() && isOutputOverdue(receiver, query.maxDelayNanos())) {

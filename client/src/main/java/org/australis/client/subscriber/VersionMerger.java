@@ -21,7 +21,7 @@ import org.australis.protocol.feed.MissingInputs.SetRelation;
  * <p>Invariants:
  *
  * <ul>
- *   <li>The sets of absent input of one span's versions are pairwise incomparable. So a complete version is the only one.
+ *   <li>Each version of a span has a site, a fragment or a part of one that each other lacks. So a complete version is the only one.
  *   <li>A version is removed only for one that has all of its input, which takes its index.
  *   <li>In a monotonic query, no tentative row is removed until the input is complete.
  * </ul>
@@ -102,14 +102,15 @@ final class VersionMerger {
             SetRelation relation = MissingInputs.compareAbsentInput(incoming.missing(), old.missing());
             if (relation == SetRelation.INCOMPARABLE) {
                 merged.add(old);
-            } else if (relation == SetRelation.SUBSET) {
-                replaced.add(old);
-                incomingIndex = Math.min(incomingIndex, index);
-            } else if (isMonotonic) {
+            } else if (isMonotonic && relation != SetRelation.SUBSET) {
                 // A site that both versions name may be absent from different parts of their input.
                 return updateVersion(index, old, addRows(old, List.of(incoming)));
+            } else if (relation == SetRelation.SUPERSET
+                    || (relation == SetRelation.EQUAL && !(isRevision && mayHaveOtherInput(incoming, old)))) {
+                return false;
             } else {
-                return isRevision && relation == SetRelation.EQUAL && updateVersion(index, old, incoming);
+                (isMonotonic || !lacksOtherSpan(incoming, old) ? replaced : merged).add(old);
+                incomingIndex = Math.min(incomingIndex, index);
             }
         }
         merged.add(incomingIndex, isMonotonic ? addRows(incoming, replaced) : incoming);
@@ -125,9 +126,22 @@ final class VersionMerger {
         return hasChanged;
     }
 
+    /** Both versions name the same absent sites and fragments. Equal spans prove no equal input, since each can have holes. */
+    private static boolean mayHaveOtherInput(Segment version, Segment other) {
+        return (lacksOtherSpan(other, version) || !lacksOtherSpan(version, other)) && haveDifferentRows(version, other);
+    }
+
+    private static boolean lacksOtherSpan(Segment version, Segment other) {
+        return MissingInputs.lacksOtherSpan(version.missing(), other.missing(), version.from(), version.to());
+    }
+
+    private static boolean haveDifferentRows(Segment first, Segment second) {
+        return RowHash.computeDigest(first.decodeRows()) != RowHash.computeDigest(second.decodeRows());
+    }
+
     /** Stores {@code updated} if it has other rows than {@code old}, and returns whether it has. */
     private boolean updateVersion(int index, Segment old, Segment updated) {
-        boolean hasOtherRows = RowHash.computeDigest(old.decodeRows()) != RowHash.computeDigest(updated.decodeRows());
+        boolean hasOtherRows = haveDifferentRows(old, updated);
         if (hasOtherRows) {
             storeVersion(index, updated);
         }

@@ -15,6 +15,7 @@ import org.australis.core.time.Span;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Overlay;
 import org.australis.dataflow.feed.Segment;
+import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
@@ -71,11 +72,42 @@ class VersionMergerTest {
 
     /** Two replicas lack different parts of site a. The value is a count, so the second has less of its input. */
     @Test
-    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
     void versionWithLessInputOfTheSameSiteRemovesNoRow() {
-        mergeRevision(0, 10, "a", 5);
-        mergeRevision(0, 10, "a", 3);
-        assertThat(formatVersions().getFirst()).contains("a[5]");
+        mergePartialRevision("a", 5, 5);
+        mergePartialRevision("a", 3, 3);
+        assertThat(formatVersions()).containsExactly("0-10 a[5]");
+        mergePartialRevision("a", 7, 7);
+        assertThat(formatVersions()).containsExactly("0-10 a[7]");
+    }
+
+    @Test
+    void versionWithFewerAbsentSitesRemovesNoRowOverInputThatItLacks() {
+        mergePartialRevision("ab", 5, 1);
+        mergePartialRevision("a", 3, 2);
+        assertThat(formatVersions()).containsExactly("0-10 a[2] ab[1]");
+        mergePartialRevision("a", 5, 3);
+        assertThat(formatVersions()).containsExactly("0-10 a[3]");
+    }
+
+    /** Beyond a fence, both replicas name only unknown streams. The value is a count, and the first includes the added site. */
+    @Test
+    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
+    void versionThatDoesNotKnowAnAddedSiteRemovesNoRow() {
+        List<MissingInput> unknownStreams =
+                List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of(), "", 0));
+        for (int count : List.of(5, 3)) {
+            merger.mergeSegment(
+                    Segment.create(0, 10, createSegment(0, 10, "", count).decodeRows(), unknownStreams), true, false);
+        }
+
+        assertThat(formatVersions().getFirst()).contains("[5]");
+    }
+
+    /** Merges a version of the span 0-10 that lacks its sites from {@code absentFrom} on. */
+    private void mergePartialRevision(String absentSites, long absentFrom, int value) {
+        Segment segment = createSegment(0, 10, absentSites, value);
+        MissingInput missing = segment.missing().getFirst().withSpan(AbsentSpans.createOpenSpan(absentFrom, 0));
+        merger.mergeSegment(Segment.create(0, 10, segment.decodeRows(), List.of(missing)), true, false);
     }
 
     @Test

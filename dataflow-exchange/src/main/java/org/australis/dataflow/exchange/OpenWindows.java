@@ -10,7 +10,7 @@ import org.australis.core.time.Timestamps;
  * @param needsLineage whether the consumer also needs the empty output up to the time at which its lineage is that of no input
  */
 public record OpenWindows(TimeGrid grid, long lookback, boolean needsLineage) {
-    static final OpenWindows NONE = new OpenWindows(TimeGrid.FINEST, 0, false);
+    public static final OpenWindows NONE = new OpenWindows(TimeGrid.FINEST, 0, false);
 
     /** Returns the end of the windows that are open at the scan's {@code frontier}, and end by {@code dueFrontier}. */
     long findDueEnd(long frontier, long dueFrontier) {

@@ -79,23 +79,34 @@ final class StallDetector {
         } else if (now - lastStallNanos > RECOVERY_NANOS) {
             cause = List.of();
         }
-        return cause;
+        // Output that is not due yet is no evidence that the stall continues: it may wait for a deadline or for the
+        // query's start.
+        boolean isOverdue = newestOriginNanos != OriginTimeline.NO_ORIGIN && newestOriginNanos <= now - maxDelayNanos;
+        return isOverdue ? cause : currentCause;
     }
 
     private List<MissingInput> findCurrentCause(List<Upstream> upstreams, MissingInput producer, boolean isUrgent) {
         long silenceNanos = isUrgent ? URGENT_SILENCE_NANOS : FeedReceiver.HEDGE_SILENCE_NANOS;
         List<MissingInput> reports = new ArrayList<>();
+        List<MissingInput> silentInput = List.of();
         for (Upstream upstream : upstreams) {
             // The reports of a replica on a slow link are as outdated as its segments.
             if (isUrgent && upstream.getReportAgeNanos() > MAX_REPORT_AGE_NANOS) {
                 continue;
             }
             if (upstream.isProducing(silenceNanos)) {
-                return upstream.getStalledOn();
+                // A replica that has just started reports a silence, so one that gets input takes precedence.
+                if (upstream.getStalledOn().stream().noneMatch(input -> input.cause() == MissingInput.Cause.SILENT)) {
+                    return upstream.getStalledOn();
+                }
+                silentInput = silentInput.isEmpty() ? upstream.getStalledOn() : silentInput;
             }
             if (upstream.isResponsive(silenceNanos) && !upstream.getStalledOn().isEmpty()) {
                 reports.addAll(upstream.getStalledOn());
             }
+        }
+        if (!silentInput.isEmpty()) {
+            return silentInput;
         }
         return reports.isEmpty() ? List.of(producer) : MissingInputs.merge(reports);
     }

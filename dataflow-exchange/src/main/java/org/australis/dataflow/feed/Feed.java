@@ -469,7 +469,9 @@ public final class Feed {
         if (continuesView != followedView.isContinuedBy(old)) {
             return continuesView;
         }
-        return isRevision && haveDifferentRows(old, incoming);
+        return isRevision
+                && (MissingInputs.lacksOtherSpan(old.missing(), incoming.missing(), old.from(), old.to())
+                        || haveDifferentRows(old, incoming));
     }
 
     private static boolean haveDifferentRows(Segment old, Segment incoming) {

@@ -2,9 +2,13 @@ package org.australis.dataflow.feed;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class MissingInputCodec {
     private static final MissingInput.Cause[] CAUSES = MissingInput.Cause.values();
     private static final int CACHE_SIZE = 512;
+
+    private static final SpanTag[] SPAN_TAGS = SpanTag.values();
+
+    /** The ordinals are part of the wire format. */
+    private enum SpanTag {
+        NONE,
+        REPEATED,
+        NEW
+    }
 
     private record Encoding(List<MissingInput> entries, ByteBuffer bytes) {}
 
@@ -53,6 +66,7 @@ final class MissingInputCodec {
             target.writeString(entry.fragment());
             target.writeLong(entry.since());
             target.writeBoolean(entry.returned());
+            writeSpans(target, entry);
         });
         return list.toByteArray();
     }
@@ -73,8 +87,54 @@ final class MissingInputCodec {
         return encoding.entries();
     }
 
+    /** The sites of a region usually have equal spans, so only a change of the span is written. */
+    private static void writeSpans(WireWriter writer, MissingInput entry) {
+        AbsentSpans previous = null;
+        for (String key : entry.listSpanKeys()) {
+            AbsentSpans span = entry.spans().get(key);
+            writer.writeEnum(span == null ? SpanTag.NONE : span.equals(previous) ? SpanTag.REPEATED : SpanTag.NEW);
+            if (span != null && !span.equals(previous)) {
+                writer.writeList(span.parts(), (target, part) -> writePart(target, part, entry.since()));
+                previous = span;
+            }
+        }
+    }
+
+    private static Map<String, AbsentSpans> readSpans(WireReader reader, MissingInput entry) {
+        Map<String, AbsentSpans> spans = new HashMap<>();
+        AbsentSpans span = null;
+        for (String key : entry.listSpanKeys()) {
+            SpanTag tag = reader.readEnum(SPAN_TAGS);
+            if (tag != SpanTag.NONE) {
+                span = tag == SpanTag.NEW
+                        ? new AbsentSpans(List.copyOf(reader.readList(source -> readPart(source, entry.since()))))
+                        : span;
+                if (span == null) {
+                    throw reader.createError("the absent spans of '" + key + "' repeat no earlier ones");
+                }
+                spans.put(key, span);
+            }
+        }
+        return spans;
+    }
+
+    /** The differences wrap around. A part is never empty, so the length 0 stands for an open end. */
+    private static void writePart(WireWriter writer, AbsentSpans.Part part, long baseTime) {
+        writer.writeInt(part.readerId());
+        writer.writeSignedVarLong(part.from() - baseTime);
+        writer.writeSignedVarLong(part.to() == Timestamps.END ? 0 : part.to() - part.from());
+        writer.writeVarLong(part.lookback());
+    }
+
+    private static AbsentSpans.Part readPart(WireReader reader, long baseTime) {
+        int readerId = reader.readInt();
+        long from = baseTime + reader.readSignedVarLong();
+        long length = reader.readSignedVarLong();
+        return new AbsentSpans.Part(readerId, from, length == 0 ? Timestamps.END : from + length, reader.readVarLong());
+    }
+
     private static MissingInput readEntry(WireReader reader) {
-        return new MissingInput(
+        MissingInput entry = new MissingInput(
                 reader.readEnum(CAUSES),
                 reader.readString(),
                 reader.readString(),
@@ -82,5 +142,6 @@ final class MissingInputCodec {
                 reader.readString(),
                 reader.readLong(),
                 reader.readBoolean());
+        return entry.withSpans(readSpans(reader, entry));
     }
 }

@@ -1,6 +1,7 @@
 package org.australis.dataflow.lane;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +25,29 @@ final class AbsenceTracker {
             this.input = input;
             this.until = until;
         }
+
+        /** Ends the spans of input that was absent up to the last step. */
+        void closeSpans() {
+            Map<String, AbsentSpans> spans = new HashMap<>(input.spans());
+            spans.replaceAll((_, span) -> span.clipEnd(until));
+            input = input.withSpans(spans);
+        }
+
+        /** Adds the spans of {@code entry}. If it has none, its input is absent from {@code from} on. */
+        void addSpans(MissingInput entry, long from, String fragmentName, long lookback) {
+            Map<String, AbsentSpans> spans = new HashMap<>(input.spans());
+            spans.replaceAll((_, span) -> span.removeExpiredParts(from));
+            for (String key : entry.listSpanKeys()) {
+                AbsentSpans span = entry.spans().getOrDefault(key, AbsentSpans.createOpenSpan(from, 0));
+                spans.merge(key, span.addConsumer(fragmentName, lookback), AbsentSpans::extendOver);
+            }
+            input = input.withSince(Math.min(input.since(), entry.since())).withSpans(spans);
+        }
     }
 
+    private final String fragmentName;
     private final long lookback;
-    /** The keys have no {@code since}, so input that is absent again and again has one entry. */
+    /** The keys have no {@code since} and no spans, so input that is absent again and again has one entry. */
     private final Map<MissingInput, Absence> absences = new LinkedHashMap<>();
 
     /** The merged inputs of {@link #absences}, or null after a change. */
@@ -37,12 +58,15 @@ final class AbsenceTracker {
 
     private final List<Absence> lastAbsences = new ArrayList<>();
 
-    AbsenceTracker(long lookback) {
+    /** {@code fragmentName} is empty for a scan. */
+    AbsenceTracker(String fragmentName, long lookback) {
+        this.fragmentName = fragmentName;
         this.lookback = lookback;
     }
 
     void addAll(AbsenceTracker other) {
         other.absences.forEach((key, absence) -> absences.put(key, new Absence(absence.input, absence.until)));
+        absences.values().forEach(Absence::closeSpans);
         mergedInputs = null;
     }
 
@@ -57,11 +81,12 @@ final class AbsenceTracker {
         if (!absent.equals(lastAbsent)) {
             removeExpired(from);
             lastAbsent = absent;
+            lastAbsences.forEach(Absence::closeSpans);
             lastAbsences.clear();
             for (MissingInput entry : absent) {
-                Absence absence =
-                        absences.computeIfAbsent(entry.withSince(Timestamps.BEGINNING), _ -> new Absence(entry, to));
-                absence.input = absence.input.since() <= entry.since() ? absence.input : entry;
+                Absence absence = absences.computeIfAbsent(
+                        createKey(entry), key -> new Absence(key.withSince(entry.since()), to));
+                absence.addSpans(entry, from, fragmentName, lookback);
                 lastAbsences.add(absence);
             }
             mergedInputs = null;
@@ -88,9 +113,7 @@ final class AbsenceTracker {
         return findExpiryExcept(
                 from,
                 limit,
-                missingSupplier.get().stream()
-                        .map(entry -> entry.withSince(Timestamps.BEGINNING))
-                        .collect(Collectors.toSet()));
+                missingSupplier.get().stream().map(AbsenceTracker::createKey).collect(Collectors.toSet()));
     }
 
     private long findExpiryExcept(long from, long limit, Set<MissingInput> continuingKeys) {
@@ -102,6 +125,10 @@ final class AbsenceTracker {
             }
         }
         return end;
+    }
+
+    private static MissingInput createKey(MissingInput entry) {
+        return entry.withSince(Timestamps.BEGINNING).withSpans(Map.of());
     }
 
     private void removeExpired(long time) {

@@ -58,7 +58,7 @@ public final class Lane {
         this.cursor = cursor;
         this.outputFrom = outputFrom;
         lineages = new LineageTracker(program.lookback());
-        absences = new AbsenceTracker(program.lookback());
+        absences = new AbsenceTracker(program.identity().fragment(), program.lookback());
     }
 
     /** Creates a lane from empty state, one lookback before {@code outputFrom}. */
@@ -137,7 +137,7 @@ public final class Lane {
             cursor = program.findWarmUpStart(newOutputFrom);
             releasePipeline();
             lineages = new LineageTracker(program.lookback());
-            absences = new AbsenceTracker(program.lookback());
+            absences = new AbsenceTracker(program.identity().fragment(), program.lookback());
         }
     }
 

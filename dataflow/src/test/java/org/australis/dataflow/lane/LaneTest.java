@@ -69,7 +69,9 @@ class LaneTest {
 
     @Test
     void inputThatIsAbsentBelowTheStableFrontierIsNotStable() {
-        assertThat(runStep(new TickInput(true), SECOND, SECOND).missing()).containsExactly(SITE);
+        assertThat(runStep(new TickInput(true), SECOND, SECOND).missing())
+                .map(entry -> entry.withSpans(Map.of()))
+                .containsExactly(SITE);
     }
 
     @Test

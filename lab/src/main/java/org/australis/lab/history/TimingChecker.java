@@ -109,14 +109,12 @@ final class TimingChecker {
         List<Fault> faults = history.listFaults();
         for (; checkedFaultCount < faults.size(); checkedFaultCount++) {
             Fault fault = faults.get(checkedFaultCount);
-            long bound = fault.kind() == FaultKind.SPLIT ? MAX_SPLIT_CORRECTION_TIME : MAX_CORRECTION_TIME;
+            long bound = getCorrectionBound(fault);
             boolean isCorrected = checkedFaultCount < correctionTimes.size();
             if (horizon - (isCorrected ? 0 : bound) <= fault.end()) {
                 return;
             }
-            if (checkedFaultCount == 0) {
-                checkStateBeforeFaults(fault.start());
-            }
+            checkStateWithoutFault(fault.start());
             checkState(fault, checkedFaultCount);
             if (!isCorrected || correctionTimes.get(checkedFaultCount) > bound) {
                 addViolation(
@@ -133,8 +131,8 @@ final class TimingChecker {
 
     void finishChecks() {
         checkUntil(Long.MAX_VALUE);
-        if (checkedFaultCount == 0) {
-            checkStateBeforeFaults(history.getInput().getSendTime(Timestamps.END));
+        if (checkedFaultCount == history.listFaults().size()) {
+            checkStateWithoutFault(history.getInput().getSendTime(Timestamps.END));
         }
     }
 
@@ -145,8 +143,23 @@ final class TimingChecker {
         return new Result(freshnessChecker.getRequiredRowCount(), freshnessChecker.getMaxLatency(), maxCorrectionTime);
     }
 
-    private void checkStateBeforeFaults(long end) {
-        requireState(Promise.ISOLATION, history.getWarmupEnd(), end, "stable"::equals, "no fault had begun");
+    private static long getCorrectionBound(Fault fault) {
+        return fault.kind() == FaultKind.SPLIT ? MAX_SPLIT_CORRECTION_TIME : MAX_CORRECTION_TIME;
+    }
+
+    /** Requires the state {@code stable} from the warm-up, or from the correction bound of the last checked fault, until {@code end}. */
+    private void checkStateWithoutFault(long end) {
+        if (checkedFaultCount == 0) {
+            requireState(Promise.ISOLATION, history.getWarmupEnd(), end, "stable"::equals, "no fault had begun");
+        } else {
+            Fault fault = history.listFaults().get(checkedFaultCount - 1);
+            requireState(
+                    Promise.CORRECTION,
+                    fault.end() + getCorrectionBound(fault),
+                    end,
+                    "stable"::equals,
+                    "the correction of " + fault + " was due");
+        }
     }
 
     private void checkState(Fault fault, int faultIndex) {

@@ -215,6 +215,12 @@ class HistoryReportTest {
     }
 
     @Test
+    void tentativeStateAfterTheCorrectionIsFound() {
+        insertStatus("tentative", 33 * SECOND);
+        assertViolation(Promise.CORRECTION, "was due");
+    }
+
+    @Test
     void partialSplitWithoutRelayIsFound() {
         fault = new Fault(
                 FaultKind.PARTIAL_SPLIT, List.of(), List.of("r02"), List.of("r01"), fault.start(), fault.end());

@@ -1,6 +1,10 @@
 package org.australis.protocol.feed;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * A reason why output is not stable.
@@ -10,9 +14,17 @@ import java.util.List;
  * @param fragment the name of the missing fragment, or empty
  * @param since the event time from which the input is missing
  * @param returned whether the input is absent only before the segment's span, within the lookback
+ * @param spans what is absent of each site, or under the empty name of the fragment. Only the labels of segments have it.
  */
 public record MissingInput(
-        Cause cause, String table, String region, List<String> sites, String fragment, long since, boolean returned) {
+        Cause cause,
+        String table,
+        String region,
+        List<String> sites,
+        String fragment,
+        long since,
+        boolean returned,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, AbsentSpans> spans) {
     /** The ordinals are part of the wire format. */
     public enum Cause {
         /** The input has not arrived, so rows may be absent or wrong. */
@@ -28,6 +40,21 @@ public record MissingInput(
          * replica would not do better, so it causes no failover. Users see it as {@link #ABSENT}.
          */
         SILENT
+    }
+
+    public MissingInput {
+        spans = Objects.requireNonNullElse(spans, Map.of());
+    }
+
+    public MissingInput(
+            Cause cause,
+            String table,
+            String region,
+            List<String> sites,
+            String fragment,
+            long since,
+            boolean returned) {
+        this(cause, table, region, sites, fragment, since, returned, Map.of());
     }
 
     public MissingInput(Cause cause, String table, String region, List<String> sites, String fragment, long since) {
@@ -46,14 +73,30 @@ public record MissingInput(
     }
 
     public MissingInput withSince(long time) {
-        return new MissingInput(cause, table, region, sites, fragment, time, returned);
+        return new MissingInput(cause, table, region, sites, fragment, time, returned, spans);
     }
 
     public MissingInput withReturned(boolean hasReturned) {
-        return new MissingInput(cause, table, region, sites, fragment, since, hasReturned);
+        return new MissingInput(cause, table, region, sites, fragment, since, hasReturned, spans);
     }
 
     public MissingInput withCause(Cause newCause) {
-        return new MissingInput(newCause, table, region, sites, fragment, since, returned);
+        return new MissingInput(newCause, table, region, sites, fragment, since, returned, spans);
+    }
+
+    public MissingInput withSpans(Map<String, AbsentSpans> newSpans) {
+        return new MissingInput(cause, table, region, sites, fragment, since, returned, newSpans);
+    }
+
+    /** Returns this entry with {@code span} for each of its sites, or for its fragment. */
+    public MissingInput withSpan(AbsentSpans span) {
+        Map<String, AbsentSpans> newSpans = new HashMap<>();
+        listSpanKeys().forEach(key -> newSpans.put(key, span));
+        return withSpans(newSpans);
+    }
+
+    /** Returns the keys that {@link #spans} can have. */
+    public List<String> listSpanKeys() {
+        return fragment.isEmpty() ? sites : List.of("");
     }
 }

@@ -3,9 +3,14 @@ package org.australis.protocol.feed;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Operations on lists of {@link MissingInput}. */
 public final class MissingInputs {
@@ -50,13 +55,21 @@ public final class MissingInputs {
         for (MissingInput entry : merged.values()) {
             MissingInput current = entry.returned() ? merged.get(entry.withReturned(false)) : null;
             if (current == null) {
-                result.add(entry);
+                MissingInput returned = merged.getOrDefault(entry.withReturned(true), entry);
+                result.add(entry.withSpans(uniteSpans(entry, returned, entry.listSpanKeys())));
             } else if (!current.sites().containsAll(entry.sites())) {
                 List<String> sites = entry.sites().stream()
                         .filter(site -> !current.sites().contains(site))
                         .toList();
                 result.add(new MissingInput(
-                        entry.cause(), entry.table(), entry.region(), sites, entry.fragment(), entry.since(), true));
+                        entry.cause(),
+                        entry.table(),
+                        entry.region(),
+                        sites,
+                        entry.fragment(),
+                        entry.since(),
+                        true,
+                        selectSpans(entry.spans(), sites)));
             }
         }
         return List.copyOf(result);
@@ -64,8 +77,11 @@ public final class MissingInputs {
 
     /** Returns the list that users see, which has one entry per cause and region or fragment. */
     public static List<MissingInput> mergeReturnedInput(List<MissingInput> entries) {
-        return entries.stream().anyMatch(MissingInput::returned)
-                ? merge(entries.stream().map(entry -> entry.withReturned(false)).toList())
+        return entries.stream()
+                        .anyMatch(entry -> entry.returned() || !entry.spans().isEmpty())
+                ? merge(entries.stream()
+                        .map(entry -> entry.withReturned(false).withSpans(Map.of()))
+                        .toList())
                 : entries;
     }
 
@@ -134,6 +150,44 @@ public final class MissingInputs {
     }
 
     /**
+     * Returns whether, for the result times {@code [from, to)}, {@code entries} lack a part of a site or fragment that {@code others}
+     * name too, but have.
+     */
+    public static boolean lacksOtherSpan(List<MissingInput> entries, List<MissingInput> others, long from, long to) {
+        for (MissingInput entry : entries.equals(others) ? List.<MissingInput>of() : entries) {
+            for (Map.Entry<String, AbsentSpans> spans : entry.spans().entrySet()) {
+                List<AbsentSpans.Part> otherParts =
+                        listParts(others, other -> BY_SUBJECT.compare(entry, other) == 0, spans.getKey());
+                for (AbsentSpans.Part part : spans.getValue().parts()) {
+                    // An absent reader hides what it would have lacked.
+                    Stream<AbsentSpans.Part> candidates = Stream.concat(
+                            otherParts.stream().filter(other -> other.readerId() == part.readerId()),
+                            listParts(
+                                    others,
+                                    other -> AbsentSpans.computeReaderId(other.fragment()) == part.readerId(),
+                                    "")
+                                    .stream());
+                    if (!otherParts.isEmpty()
+                            && part.affectsResult(from, to)
+                            && candidates.noneMatch(other -> part.isCoveredBy(other, from, to))) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private static List<AbsentSpans.Part> listParts(
+            List<MissingInput> entries, Predicate<MissingInput> filter, String key) {
+        return entries.stream()
+                .filter(filter)
+                .flatMap(entry -> Stream.ofNullable(entry.spans().get(key)))
+                .flatMap(spans -> spans.parts().stream())
+                .toList();
+    }
+
+    /**
      * Returns whether {@code label} names all input that is absent according to {@code entries}, returned or not. An absent
      * fragment of {@code label} covers every site, unless {@code entries} still lack it.
      */
@@ -166,7 +220,8 @@ public final class MissingInputs {
 
     private static MissingInput combine(MissingInput first, MissingInput second) {
         if (first.sites().equals(second.sites())) {
-            return first.since() <= second.since() ? first : second;
+            return (first.since() <= second.since() ? first : second)
+                    .withSpans(uniteSpans(first, second, first.listSpanKeys()));
         }
         TreeSet<String> sites = new TreeSet<>(SITE_ORDER);
         sites.addAll(first.sites());
@@ -177,6 +232,24 @@ public final class MissingInputs {
                 first.region(),
                 List.copyOf(sites),
                 first.fragment(),
-                Math.min(first.since(), second.since()));
+                Math.min(first.since(), second.since()),
+                first.returned(),
+                uniteSpans(first, second, sites));
+    }
+
+    private static Map<String, AbsentSpans> uniteSpans(
+            MissingInput first, MissingInput second, Collection<String> keys) {
+        if (second.spans().isEmpty() || first.spans().equals(second.spans())) {
+            return first.spans();
+        }
+        Map<String, AbsentSpans> spans = new HashMap<>(first.spans());
+        second.spans().forEach((key, span) -> spans.merge(key, span, AbsentSpans::extendOver));
+        return selectSpans(spans, keys);
+    }
+
+    private static Map<String, AbsentSpans> selectSpans(Map<String, AbsentSpans> spans, Collection<String> keys) {
+        Map<String, AbsentSpans> selected = new HashMap<>(spans);
+        selected.keySet().retainAll(Set.copyOf(keys));
+        return selected;
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes a {@link ClusterSample} at each tick by observing the world, so that any fault script can be checked. */
 public final class ClusterSampler {
     /** How long a process may take to catch up after a restart or a pause, or to copy state in a fault-free cluster. */
-    private static final int RECOVERY_TICKS = 50;
+    public static final int RECOVERY_TICKS = 50;
 
     private final SimulatedWorld world;
     private final List<String> nodeNames;

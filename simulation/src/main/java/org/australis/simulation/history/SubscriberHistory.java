@@ -68,6 +68,7 @@ public final class SubscriberHistory implements QueryListener {
     private final QuerySpec query;
     private long startTime;
     private final List<Receipt> receipts = new ArrayList<>();
+    private final List<Long> notFoundTimes = new ArrayList<>();
     private final SpanSet tentativeSpans = new SpanSet();
     private Schema schema = Schema.of();
     private long queryStart = Timestamps.BEGINNING;
@@ -124,6 +125,7 @@ public final class SubscriberHistory implements QueryListener {
     public void onFailure(AustralisException error) {
         if (!started && error.code() == AustralisException.Code.NOT_FOUND) {
             // The node that answered has not yet learned of the query.
+            notFoundTimes.add(getTime());
             startTime = Timestamps.END;
             receipts.clear();
             endpoint.scheduler().schedule(Timestamps.SECOND / 2, this::subscribe);
@@ -163,6 +165,11 @@ public final class SubscriberHistory implements QueryListener {
 
     public List<Receipt> getReceipts() {
         return receipts;
+    }
+
+    /** Returns when an attempt to subscribe failed with {@code NOT_FOUND}. */
+    public List<Long> getNotFoundTimes() {
+        return notFoundTimes;
     }
 
     public FeedState getState() {

@@ -7,7 +7,6 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.History;
@@ -99,9 +98,8 @@ public final class Correction implements Invariant {
                 lastFaultTime = Math.max(lastFaultTime, now);
             } else if (now - lastFaultTime > BOUND_NANOS
                     && now < subscriber.getDropTime()
-                    && (cursor.getStatus().state() != FeedState.STABLE
-                            || cursor.getStableFrontier()
-                                    < now - subscriber.getQuery().maxDelayNanos())) {
+                    && (!cursor.isStableUpTo(now - subscriber.getQuery().maxDelayNanos())
+                            || cursor.getTentativeEventTime() > lastFaultTime + BOUND_NANOS)) {
                 return Optional.of("at " + Row.formatTime(now) + " the frontier is "
                         + Row.formatTime(cursor.getStableFrontier()) + " with " + cursor.getStatus()
                         + ", but the last fault ended at " + Row.formatTime(lastFaultTime));

@@ -3,6 +3,7 @@ package org.australis.simulation.invariant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,8 +35,9 @@ final class Freshness implements Invariant {
     public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
             findEarlyTentativeOutput(history, subscriber)
-                    .or(() -> findLateRow(history, subscriber))
                     .ifPresent(violation -> reporter.report(Severity.LATENESS, subscriber + ": " + violation));
+            findLateRows(history, subscriber)
+                    .forEach((severity, violation) -> reporter.report(severity, subscriber + ": " + violation));
         }
     }
 
@@ -55,7 +57,9 @@ final class Freshness implements Invariant {
                 .map(receipt -> receipt + " precedes the first fault");
     }
 
-    private static Optional<String> findLateRow(History history, SubscriberHistory subscriber) {
+    /** Returns the first row that was late and the first that never arrived. */
+    private static Map<Severity, String> findLateRows(History history, SubscriberHistory subscriber) {
+        Map<Severity, String> violations = new EnumMap<>(Severity.class);
         Map<Row, Long> arrivalTimes = new HashMap<>();
         for (SubscriberHistory.Receipt receipt : subscriber.getReceipts()) {
             receipt.rows().forEach(row -> arrivalTimes.putIfAbsent(row, receipt.time()));
@@ -67,16 +71,18 @@ final class Freshness implements Invariant {
                     InputData.getTickStart(sendTick) + subscriber.getQuery().maxDelayNanos();
             long arrivalTime = arrivalTimes.getOrDefault(row, Timestamps.END);
             if (arrivalTime > deadline && deadline < subscriber.getDropTime()) {
-                return Optional.of("row " + row + " was due at " + Row.formatTime(deadline)
-                        + (arrivalTime == Timestamps.END
-                                ? " and never arrived"
-                                : " and arrived at " + Row.formatTime(arrivalTime))
-                        + (new Reachability(history, subscriber).isJoinedOnlyBySubscriber(sendTick - 1)
-                                ? "; only the subscriber joins the replicas"
-                                : ""));
+                violations.computeIfAbsent(
+                        arrivalTime == Timestamps.END ? Severity.MISSING_ROW : Severity.LATENESS,
+                        _ -> "row " + row + " was due at " + Row.formatTime(deadline)
+                                + (arrivalTime == Timestamps.END
+                                        ? " and never arrived"
+                                        : " and arrived at " + Row.formatTime(arrivalTime))
+                                + (new Reachability(history, subscriber).isJoinedOnlyBySubscriber(sendTick - 1)
+                                        ? "; only the subscriber joins the replicas"
+                                        : ""));
             }
         }
-        return Optional.empty();
+        return violations;
     }
 
     static List<Row> listRequiredRows(History history, SubscriberHistory subscriber) {

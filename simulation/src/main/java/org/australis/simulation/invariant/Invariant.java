@@ -15,8 +15,11 @@ public interface Invariant {
             new LongStall(),
             new ClockSkew(),
             new Correction(),
+            new Isolation(),
+            new TentativeRows(),
             new TentativeReplacement(),
             new Stall(),
+            new Status(),
             new Freshness());
 
     /** Receives the violations of one invariant. */

@@ -11,12 +11,14 @@ final class ReceiptCursor {
     private final List<SubscriberHistory.Receipt> receipts;
     private int nextIndex;
     private boolean awaitsOutput;
+    private long tentativeEventTime = Timestamps.BEGINNING;
     private long resumptionTime = Timestamps.BEGINNING;
     private QueryEvent.Status status = new QueryEvent.Status(FeedState.STABLE, List.of());
-    private long stableFrontier = Timestamps.BEGINNING;
+    private long stableFrontier;
 
     ReceiptCursor(SubscriberHistory subscriber) {
         receipts = subscriber.getReceipts();
+        stableFrontier = subscriber.getQueryStart();
     }
 
     void advanceTo(long time) {
@@ -31,6 +33,7 @@ final class ReceiptCursor {
             switch (receipt.event()) {
                 case QueryEvent.Status newStatus -> status = newStatus;
                 case QueryEvent.Stable stable -> stableFrontier = stable.to();
+                case QueryEvent.Tentative _ -> tentativeEventTime = receipt.time();
                 default -> {}
             }
         }
@@ -43,6 +46,16 @@ final class ReceiptCursor {
     /** Returns when output last arrived after a STALLED status. */
     long getResumptionTime() {
         return resumptionTime;
+    }
+
+    /** Returns whether the state is stable and the stable frontier is at least {@code minFrontier}. */
+    boolean isStableUpTo(long minFrontier) {
+        return status.state() == FeedState.STABLE && stableFrontier >= minFrontier;
+    }
+
+    /** Returns when the last tentative event arrived. */
+    long getTentativeEventTime() {
+        return tentativeEventTime;
     }
 
     long getStableFrontier() {

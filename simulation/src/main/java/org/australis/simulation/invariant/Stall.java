@@ -1,15 +1,13 @@
 package org.australis.simulation.invariant;
 
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,23 +16,19 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.FeedState;
-import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.ClusterSampler;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.InputData;
-import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
 
-/**
- * A subscriber learns within {@code max_delay} that input is missing or that none reaches it, and each tentative row
- * is true for a subset of the input. The latter is checked for monotonic and masked queries, for {@link
- * QueryTemplate#CHAINS}, and for any version that names no absent input.
- */
+/** A subscriber learns within {@code max_delay} that input is missing or that none reaches it. */
 final class Stall implements Invariant {
+    private static final long RECOVERY_NANOS = ClusterSampler.RECOVERY_TICKS * InputData.TICK_NANOS;
+
     /** Whether any input can reach the subscriber, and the sources and fragments that cannot. */
     private record Supply(boolean any, Set<String> missing) {
         static final Supply NO_INPUTS = new Supply(false, Set.of());
@@ -49,14 +43,14 @@ final class Stall implements Invariant {
     @Override
     public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
-            findUnreportedStall(history, subscriber)
-                    .ifPresent(violation -> reporter.report(Severity.LATENESS, subscriber + ": " + violation));
-            findUntrueRow(history, subscriber)
-                    .ifPresent(violation -> reporter.report(Severity.SAFETY, subscriber + ": " + violation));
+            findUnreportedStalls(history, subscriber)
+                    .forEach((severity, violation) -> reporter.report(severity, subscriber + ": " + violation));
         }
     }
 
-    private static Optional<String> findUnreportedStall(History history, SubscriberHistory subscriber) {
+    /** Returns the first violation of each severity. */
+    private static Map<Severity, String> findUnreportedStalls(History history, SubscriberHistory subscriber) {
+        Map<Severity, String> violations = new EnumMap<>(Severity.class);
         ReceiptCursor cursor = new ReceiptCursor(subscriber);
         Map<String, Set<String>> formerReplicas = new HashMap<>();
         Reachability reachability = new Reachability(history, subscriber);
@@ -83,16 +77,9 @@ final class Stall implements Invariant {
             lastAnyTime = supply.any() ? now : lastAnyTime;
             // A restarted process is active from the second sample after its start, so this looks ahead.
             ClusterSample nextSample = history.samples().getOrDefault(entry.getKey() + 1, entry.getValue());
-            if (!entry.getValue().activeProcesses().containsAll(nextSample.activeProcesses())
-                    || !nextSample
-                            .activeProcesses()
-                            .containsAll(history.samples()
-                                    .getOrDefault(entry.getKey() + 2, nextSample)
-                                    .activeProcesses())
-                    || (!nextSample.equals(entry.getValue())
-                            && !nextSample
-                                    .blockedLinks()
-                                    .containsAll(entry.getValue().blockedLinks()))) {
+            ClusterSample laterSample = history.samples().getOrDefault(entry.getKey() + 2, nextSample);
+            if (canReleaseInput(entry.getValue(), nextSample, subscriber)
+                    || canReleaseInput(nextSample, laterSample, subscriber)) {
                 lastActivationTime = now;
             }
             lastUnreachableTime = reachability.isAnyReachable(entry.getKey()) ? lastUnreachableTime : now;
@@ -111,11 +98,12 @@ final class Stall implements Invariant {
             cursor.advanceTo(now);
             QueryEvent.Status status = cursor.getStatus();
             // Input that a paused or cut-off node had buffered may end a stall that has been reported.
-            if (lastActivationTime > lastAnyTime) {
+            if (lastActivationTime > lastAnyTime
+                    && cursor.getResumptionTime() <= lastActivationTime + RECOVERY_NANOS + boundNanos) {
                 lastAnyTime = Math.max(lastAnyTime, cursor.getResumptionTime());
             }
             if (now - lastAnyTime >= boundNanos && status.state() != FeedState.STALLED) {
-                return describe("no input", lastAnyTime, now, status);
+                violations.putIfAbsent(getSeverity(status), describe("no input", lastAnyTime, now, status));
             }
             // Input is named as missing by output that is computed without it, which takes other input.
             boolean requiresName = now - lastUnreachableTime >= boundNanos;
@@ -127,15 +115,38 @@ final class Stall implements Invariant {
                                 || (requiresName
                                         && !unknownSources.contains(missing.getKey())
                                         && !isNamed(missing.getKey(), status)))) {
-                    return describe(
-                            "only part of the input, without " + missing.getKey() + ",",
-                            missing.getValue(),
-                            now,
-                            status);
+                    violations.putIfAbsent(
+                            getSeverity(status),
+                            describe(
+                                    "only part of the input, without " + missing.getKey() + ",",
+                                    missing.getValue(),
+                                    now,
+                                    status));
                 }
             }
         }
-        return Optional.empty();
+        return violations;
+    }
+
+    private static Severity getSeverity(QueryEvent.Status wrongStatus) {
+        return wrongStatus.state() == FeedState.STABLE ? Severity.FALSE_STABLE : Severity.WRONG_STATUS;
+    }
+
+    /** Returns whether a process that can hold input, or a link, has recovered in the subscriber's part of the network. */
+    private static boolean canReleaseInput(
+            ClusterSample sample, ClusterSample nextSample, SubscriberHistory subscriber) {
+        return !sample.equals(nextSample)
+                && Stream.concat(
+                                nextSample.activeProcesses().stream()
+                                        .filter(process ->
+                                                !sample.activeProcesses().contains(process)),
+                                sample.blockedLinks().stream()
+                                        .filter(link -> !nextSample
+                                                        .blockedLinks()
+                                                        .contains(link)
+                                                && nextSample.activeProcesses().containsAll(link))
+                                        .map(List::getFirst))
+                        .anyMatch(process -> nextSample.isInSameComponent(process, subscriber.getProcessName()));
     }
 
     /** Returns whether {@code status} lists the source {@code name}, or a fragment, which hides what precedes it. */
@@ -147,62 +158,9 @@ final class Stall implements Invariant {
                                         .equals(name)));
     }
 
-    private static Optional<String> describe(String subject, long sinceTime, long now, QueryEvent.Status status) {
-        return Optional.of(subject + " is reachable since " + Row.formatTime(sinceTime) + ", but at "
-                + Row.formatTime(now) + " the status is " + status);
-    }
-
-    private static Optional<String> findUntrueRow(History history, SubscriberHistory subscriber) {
-        List<Row> expectedRows = history.computeExpectedRows(subscriber);
-        Map<Row, Long> expectedCounts = countRows(expectedRows);
-        Predicate<List<Row>> containsOnlyExpectedRows = rows -> countRows(rows).entrySet().stream()
-                .allMatch(entry -> entry.getValue() <= expectedCounts.getOrDefault(entry.getKey(), 0L));
-        Predicate<List<Row>> containsOnlyTrueRows = switch (subscriber
-                .getQuery()
-                .template()
-                .getShape()) {
-            case MONOTONIC -> containsOnlyExpectedRows;
-            case MASKED -> {
-                Map<Row, Long> expectedMasks =
-                        expectedRows.stream().collect(Collectors.toMap(Stall::getGroup, row -> getLong(row, 2)));
-                yield rows -> rows.stream().map(Stall::getGroup).distinct().count() == rows.size()
-                        && rows.stream()
-                                .allMatch(row -> Long.bitCount(getLong(row, 2)) == getLong(row, 1)
-                                        && (getLong(row, 2) & ~expectedMasks.getOrDefault(getGroup(row), 0L)) == 0);
-            }
-            case CONVEX, GENERAL ->
-                rows -> !QueryTemplate.CHAINS.contains(subscriber.getQuery().template())
-                        || rows.stream()
-                                .allMatch(row -> getLong(row, row.values().size() - 1) == 0);
-        };
-        return subscriber.getReceipts().stream()
-                .filter(receipt -> !receipt.listRowsByVersion().stream().allMatch(containsOnlyTrueRows)
-                        || !streamCompleteVersions(receipt).allMatch(containsOnlyExpectedRows))
-                .findFirst()
-                .map(receipt -> receipt + " is not the result of any subset of the input: " + receipt.rows());
-    }
-
-    /** Returns the rows of each version that names no absent input. */
-    private static Stream<List<Row>> streamCompleteVersions(SubscriberHistory.Receipt receipt) {
-        if (!(receipt.event() instanceof QueryEvent.Tentative event)) {
-            return Stream.empty();
-        }
-        return IntStream.range(0, event.versions().size())
-                .filter(index -> event.versions().get(index).missing().stream()
-                        .noneMatch(entry -> entry.cause() == MissingInput.Cause.ABSENT))
-                .mapToObj(receipt.listRowsByVersion()::get);
-    }
-
-    private static Map<Row, Long> countRows(List<Row> rows) {
-        return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
-    }
-
-    static Row getGroup(Row row) {
-        return new Row(row.time(), row.values().subList(0, 1));
-    }
-
-    static long getLong(Row row, int column) {
-        return (Long) Objects.requireNonNull(row.values().get(column));
+    private static String describe(String subject, long sinceTime, long now, QueryEvent.Status status) {
+        return subject + " is reachable since " + Row.formatTime(sinceTime) + ", but at " + Row.formatTime(now)
+                + " the status is " + status;
     }
 
     /** Overestimates the supply. An evicted replica may go on serving, so every former replica counts. */

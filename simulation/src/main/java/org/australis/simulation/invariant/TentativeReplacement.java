@@ -16,15 +16,13 @@ import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.invariant.Violation.Severity;
-import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 
 /**
  * A delivered tentative version is replaced only by an event that has a version with all of its input. That version names
  * no other absent site or fragment. In a monotonic query it has all of the old rows. In a masked query its rows count all
- * the tuples that the old ones counted, except those of sites that both versions name as absent. A loss of such tuples
- * means that a stage has not named an absent site, which has the severity that it has in {@link Stall}.
+ * the tuples that the old ones counted.
  */
 final class TentativeReplacement implements Invariant {
     private record Version(List<MissingInput> missing, List<Row> rows) {
@@ -44,14 +42,6 @@ final class TentativeReplacement implements Invariant {
                             .map(site -> List.of(entry.table(), entry.region(), entry.fragment(), site)))
                     .toList();
         }
-
-        long computeAbsentRowMask() {
-            return missing.stream()
-                    .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
-                    .flatMap(entry -> entry.sites().stream())
-                    .mapToLong(site -> InputData.computeSiteRowMask(Integer.parseInt(site)))
-                    .reduce(0, (first, second) -> first | second);
-        }
     }
 
     @Override
@@ -65,7 +55,7 @@ final class TentativeReplacement implements Invariant {
                     .ifPresent(violation -> reporter.report(Severity.SAFETY, subscriber + ": " + violation));
             if (shape == QueryTemplate.Shape.MASKED) {
                 findLostInput(subscriber, TentativeReplacement::countsAllTuplesOf)
-                        .ifPresent(violation -> reporter.report(Severity.LATENESS, subscriber + ": " + violation));
+                        .ifPresent(violation -> reporter.report(Severity.VANISHED_ROW, subscriber + ": " + violation));
             }
         }
     }
@@ -91,7 +81,9 @@ final class TentativeReplacement implements Invariant {
                     Version old = delivered.slice(entry.getKey(), versionsByStart.higherKey(entry.getKey()));
                     if (versions.stream().noneMatch(version -> hasAllInputOf.test(version, old))) {
                         return Optional.of(receipt + " lacks input of the version that it replaces from "
-                                + Row.formatTime(entry.getKey()) + ": " + old + " became " + versions);
+                                + Row.formatTime(entry.getKey()) + ": its label " + old.missing() + " became "
+                                + versions.stream().map(Version::missing).toList()
+                                + ", and its rows " + old.rows() + " became " + rowsByVersion);
                     }
                 }
             }
@@ -108,11 +100,8 @@ final class TentativeReplacement implements Invariant {
 
     private static boolean countsAllTuplesOf(Version version, Version old) {
         Map<Row, Long> masksByGroup = new HashMap<>();
-        version.rows().forEach(row -> masksByGroup.put(Stall.getGroup(row), Stall.getLong(row, 2)));
-        long exemptMask = version.computeAbsentRowMask() & old.computeAbsentRowMask();
+        version.rows().forEach(row -> masksByGroup.put(row.getGroup(), row.getLong(2)));
         return old.rows().stream()
-                .allMatch(row ->
-                        (Stall.getLong(row, 2) & ~exemptMask & ~masksByGroup.getOrDefault(Stall.getGroup(row), 0L))
-                                == 0);
+                .allMatch(row -> (row.getLong(2) & ~masksByGroup.getOrDefault(row.getGroup(), 0L)) == 0);
     }
 }

@@ -14,7 +14,15 @@ public record Violation(Severity severity, String invariant, String description)
         ERROR,
         /** A stable frontier stood still for over a minute without a fault. */
         LONG_STALL,
-        /** A row, a status or a correction missed its bound. */
+        /** The state was {@code stable} although input was missing or the output was behind. */
+        FALSE_STABLE,
+        /** A delivered tentative row was replaced by one over less input. */
+        VANISHED_ROW,
+        /** A row of the result over the reachable input never arrived. */
+        MISSING_ROW,
+        /** A status or a tentative span did not name an absent site, or {@code stalled} was reported wrongly or too late. */
+        WRONG_STATUS,
+        /** A row or a correction missed its bound, or output was tentative without a fault. */
         LATENESS;
 
         public String getLabel() {

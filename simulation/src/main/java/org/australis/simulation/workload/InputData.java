@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.ColumnBuilder;
@@ -128,13 +127,6 @@ public record InputData(long seed) {
 
     private static BatchBuilder createBuilder(String table) {
         return new BatchBuilder(Objects.requireNonNull(CATALOG.findTable(table)).schema(), CELL_COUNT);
-    }
-
-    /** Returns the bits of {@code row_mask} that the events of {@code site} use. */
-    public static long computeSiteRowMask(int site) {
-        return IntStream.range(0, TICKS_PER_MASK)
-                .mapToLong(tick -> computeRowMask(site, tick))
-                .sum();
     }
 
     private static long computeRowMask(int site, int tick) {

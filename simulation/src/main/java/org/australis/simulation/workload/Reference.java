@@ -4,7 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineOptions;
@@ -23,16 +28,22 @@ public final class Reference {
         boolean includes(int site, int tick);
     }
 
+    /** Identifies an input row by its {@code id} column. */
+    public record RowId(String table, long id) {}
+
     private record Segment(String table, int site, int tick, Batch rows) {}
 
     private record ResultKey(QueryTemplate template, long start) {}
 
     private final Map<ResultKey, List<Row>> completeResults = new HashMap<>();
     private final List<Segment> segments = new ArrayList<>();
+    /** Built when it is first needed. */
+    private final Map<RowId, Batch> rowsById = new HashMap<>();
 
     public void addInput(String table, int site, int tick, Batch rows) {
         if (!rows.isEmpty()) {
             completeResults.clear();
+            rowsById.clear();
             segments.add(new Segment(table, site, tick, rows));
         }
     }
@@ -50,19 +61,60 @@ public final class Reference {
 
     /** Returns the result of a query with a start. */
     public List<Row> computeResult(QueryTemplate template, long start, InputFilter filter) {
+        return computeResultOverBatches(
+                template,
+                start,
+                table -> selectBatches(table, segment -> filter.includes(segment.site(), segment.tick())));
+    }
+
+    /** Returns the result over the input whose table and site satisfy {@code filter}. */
+    public List<Row> computeResultOverSites(QueryTemplate template, long start, BiPredicate<String, Integer> filter) {
+        return computeResultOverBatches(
+                template, start, table -> selectBatches(table, segment -> filter.test(table, segment.site())));
+    }
+
+    /** Returns the result over only the input rows with {@code ids}. Unknown and repeated ids are ignored. */
+    public List<Row> computeResultOverRows(QueryTemplate template, List<RowId> ids) {
+        if (rowsById.isEmpty()) {
+            segments.forEach(this::indexRows);
+        }
+        return computeResultOverBatches(
+                template,
+                Timestamps.BEGINNING,
+                table -> ids.stream()
+                        .distinct()
+                        .filter(id -> id.table().equals(table))
+                        .flatMap(id -> Stream.ofNullable(rowsById.get(id)))
+                        .toList());
+    }
+
+    private void indexRows(Segment segment) {
+        int column = Objects.requireNonNull(InputData.CATALOG.findTable(segment.table()))
+                .schema()
+                .indexOf("id");
+        for (int row = 0; row < segment.rows().rowCount(); row++) {
+            rowsById.put(
+                    new RowId(segment.table(), segment.rows().getLongs(column)[row]),
+                    segment.rows().gather(new int[] {row}, 1));
+        }
+    }
+
+    private List<Batch> selectBatches(String table, Predicate<Segment> filter) {
+        return segments.stream()
+                .filter(segment -> segment.table().equals(table) && filter.test(segment))
+                .map(Segment::rows)
+                .toList();
+    }
+
+    private static List<Row> computeResultOverBatches(
+            QueryTemplate template, long start, Function<String, List<Batch>> batchesByTable) {
         QueryPlan plan = PLANS.computeIfAbsent(
                 template,
                 key -> QueryPlanner.plan(SqlText.of(key.getSelect()), InputData.CATALOG, PlannerOptions.DEFAULT));
         Map<String, Batch> referenceTables = Map.of(InputData.LABELS, InputData.createLabels());
         LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, referenceTables, Long.MAX_VALUE));
         for (String table : InputData.listTables(0)) {
-            query.accept(
-                    table,
-                    Batch.concatenate(segments.stream()
-                            .filter(segment ->
-                                    segment.table().equals(table) && filter.includes(segment.site(), segment.tick()))
-                            .map(Segment::rows)
-                            .toList()));
+            query.accept(table, Batch.concatenate(batchesByTable.apply(table)));
         }
         return Row.listRows(query.advance(Timestamps.END), plan.schema());
     }

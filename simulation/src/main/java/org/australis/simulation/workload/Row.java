@@ -3,6 +3,7 @@ package org.australis.simulation.workload;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
@@ -22,6 +23,15 @@ public record Row(long time, List<@Nullable Object> values) {
             rows.add(new Row(batch.times()[row], values));
         }
         return rows;
+    }
+
+    /** Returns this row with only its first column. */
+    public Row getGroup() {
+        return new Row(time, values.subList(0, 1));
+    }
+
+    public long getLong(int column) {
+        return (Long) Objects.requireNonNull(values.get(column));
     }
 
     /** Formats an event time as seconds from the origin of the simulated world. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
+import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.ClusterSample;
@@ -78,6 +79,78 @@ class InvariantTest {
     }
 
     @Test
+    void rowThatNeverArrivesIsNoLateness() {
+        removeTentativeRows();
+        assertThat(Invariant.checkAll(history))
+                .extracting(Violation::severity)
+                .contains(Violation.Severity.MISSING_ROW);
+    }
+
+    @Test
+    void omittedRowOfSitesThatAreNotNamedViolatesTentativeRows() {
+        removeTentativeRows();
+        assertViolation("TentativeRows", "omits row");
+    }
+
+    private void removeTentativeRows() {
+        receipts.replaceAll(receipt -> receipt.event() instanceof QueryEvent.Tentative event
+                ? new Receipt(
+                        receipt.time(),
+                        new QueryEvent.Tentative(event.from(), event.to(), Batch.EMPTY, event.missing()),
+                        List.of())
+                : receipt);
+    }
+
+    @Test
+    void stableStateWithOldOutputViolatesStatus() {
+        receipts.replaceAll(
+                receipt -> receipt.event() instanceof QueryEvent.Status ? receipt : delay(receipt, 5 * SECOND));
+        assertViolation("Status", "the output is behind");
+    }
+
+    @Test
+    void stallWhileASiteIsReachableViolatesStatus() {
+        receipts.replaceAll(receipt -> receipt.event() instanceof QueryEvent.Status status
+                        && status.state() == FeedState.TENTATIVE
+                ? new Receipt(
+                        receipt.time(), new QueryEvent.Status(FeedState.STALLED, status.missing()), receipt.rows())
+                : receipt);
+        assertViolation("Status", "a site is reachable");
+    }
+
+    @Test
+    void unknownQueryWithoutAFaultViolatesStatus() {
+        subscriber
+                .getNotFoundTimes()
+                .add(InputData.getTickStart(history.samples().lastKey()));
+        assertViolation("Status", "not found");
+    }
+
+    @Test
+    void tentativeEventBetweenTwoSamplesViolatesCorrection() {
+        Receipt tentative = findFirstWithRows(receipts, QueryEvent.Tentative.class);
+        int index = receipts.size() - 4;
+        receipts.add(index, new Receipt(receipts.get(index).time(), tentative.event(), tentative.rows()));
+        assertViolation("Correction", "the last fault ended");
+    }
+
+    @Test
+    void slowCorrectionDuringAnUnrelatedFaultViolatesIsolation() {
+        ClusterSample healthy = history.samples().lastEntry().getValue();
+        history.samples()
+                .replaceAll((_, _) -> new ClusterSample(
+                        healthy.activeProcesses(),
+                        healthy.liveProcesses(),
+                        Set.of(List.of("subscriber-r3", "r2-n1")),
+                        healthy.componentIds(),
+                        Set.of(),
+                        healthy.catalog(),
+                        Set.of(),
+                        true));
+        assertViolation("Isolation", "reads nothing from a failed part");
+    }
+
+    @Test
     void missingStatusViolatesStall() {
         receipts.removeIf(receipt -> receipt.event() instanceof QueryEvent.Status);
         assertViolation("Stall", "only part of the input");
@@ -104,7 +177,7 @@ class InvariantTest {
                 .getFirst()
                 .values();
         values.set(1, (Long) values.get(1) + 1);
-        assertViolation("Stall", "any subset");
+        assertViolation("TentativeRows", "any subset");
     }
 
     @Test
@@ -162,7 +235,7 @@ class InvariantTest {
         assertThat(Invariant.checkAll(history))
                 .extracting(Violation::severity)
                 .startsWith(Violation.Severity.SAFETY)
-                .endsWith(Violation.Severity.LATENESS);
+                .endsWith(Violation.Severity.FALSE_STABLE);
     }
 
     @Test

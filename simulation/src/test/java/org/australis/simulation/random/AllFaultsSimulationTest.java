@@ -3,14 +3,12 @@ package org.australis.simulation.random;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.australis.simulation.invariant.Violation.Severity;
-import org.australis.simulation.invariant.ViolationError;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the seeds of {@code australis soak}, with every fault kind and small capacities. {@code -DsoakSeeds=A,B} and {@code
- * -DsoakFaults=KIND,KIND} select others. About 2% of such seeds are late (docs/simulation.md), so only {@link RandomSimulationTest} rejects lateness.
+ * -DsoakFaults=KIND,KIND} select others.
  */
 class AllFaultsSimulationTest {
     static LongStream listSeeds() {
@@ -23,14 +21,8 @@ class AllFaultsSimulationTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
-    void noRowIsWrongOrLostAndNothingStallsForGood(long seed) {
-        try {
-            new RandomSimulation(seed, listFaultKinds(), true).run();
-        } catch (AssertionError failure) {
-            if (ViolationError.findSeverity(failure) != Severity.LATENESS) {
-                throw failure;
-            }
-        }
+    void invariantsHoldUnderEveryFaultKind(long seed) {
+        new RandomSimulation(seed, listFaultKinds(), true).run();
     }
 
     private static List<FaultKind> listFaultKinds() {

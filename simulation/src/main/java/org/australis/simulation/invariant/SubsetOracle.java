@@ -1,0 +1,120 @@
+package org.australis.simulation.invariant;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.australis.simulation.history.History;
+import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.workload.InputData;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Reference;
+import org.australis.simulation.workload.Row;
+
+/**
+ * Decides whether rows can be in a query's result over a subset of the input. The answer is exact for a row that identifies its input
+ * rows. For a count or a rank, it is a necessary condition.
+ */
+final class SubsetOracle {
+    private final Reference reference;
+    private final QueryTemplate template;
+    private final Map<Row, Long> expectedCounts;
+    private final Map<Row, Row> expectedRowsByGroup = new HashMap<>();
+    private final Map<Row, Boolean> cachedAnswers = new HashMap<>();
+
+    SubsetOracle(History history, SubscriberHistory subscriber) {
+        reference = history.reference();
+        template = subscriber.getQuery().template();
+        expectedCounts = countRows(history.computeExpectedRows(subscriber));
+        expectedCounts.keySet().forEach(row -> expectedRowsByGroup.put(row.getGroup(), row));
+    }
+
+    /** Returns whether {@code rows} are a sub-multiset of the result over all input. */
+    boolean containsOnlyExpectedRows(List<Row> rows) {
+        return countRows(rows).entrySet().stream()
+                .allMatch(entry -> entry.getValue() <= expectedCounts.getOrDefault(entry.getKey(), 0L));
+    }
+
+    /** {@code rows} are those of one version of a span. */
+    boolean canBeResultOfSubset(List<Row> rows) {
+        return switch (template.getShape()) {
+            case MONOTONIC -> containsOnlyExpectedRows(rows);
+            case MASKED ->
+                rows.stream().map(Row::getGroup).distinct().count() == rows.size()
+                        && rows.stream()
+                                .allMatch(row -> Long.bitCount(row.getLong(2)) == row.getLong(1)
+                                        && (row.getLong(2) & ~getExpectedValue(row, 2)) == 0);
+            case CONVEX, GENERAL ->
+                rows.stream()
+                        .allMatch(row -> expectedCounts.containsKey(row)
+                                || cachedAnswers.computeIfAbsent(row, this::canBeRowOfProperSubset));
+        };
+    }
+
+    private boolean canBeRowOfProperSubset(Row row) {
+        return switch (template) {
+            // The result time is that of the first match, which can be later in a subset.
+            case SEMI_JOIN ->
+                expectedCounts.keySet().stream()
+                        .anyMatch(expected -> expected.values().equals(row.values())
+                                && expected.time() < row.time()
+                                && row.time() <= expected.time() + template.getLookbackNanos());
+            case ANTI_JOIN, THROTTLE -> computeWitness(row, InputData.EVENTS).contains(row);
+            case LEFT_JOIN, FULL_WINDOW_JOIN ->
+                computeWitness(row, InputData.EVENTS, InputData.NOTICES).contains(row);
+            case NEAREST ->
+                computeWitness(row, InputData.EVENTS, InputData.EVENTS).contains(row);
+            case TEMPORAL_JOIN ->
+                computeWitness(row, InputData.EVENTS, InputData.VERSIONS).contains(row);
+            case ROLLUP ->
+                row.values().get(1) instanceof List<?> ids
+                        && reference
+                                .computeResultOverRows(
+                                        template,
+                                        ids.stream()
+                                                .map(id -> new Reference.RowId(InputData.EVENTS, (Long) id))
+                                                .toList())
+                                .contains(row);
+            case TOP_N, LAG_AND_ROWS ->
+                computeWitness(row, InputData.EVENTS).stream()
+                        .anyMatch(witness -> witness.getGroup().equals(row.getGroup()));
+            case LONG_HOP, OVER, GROUPED_UNION, UNION_OF_WINDOWS -> hasSmallerCount(row, 1);
+            case CUMULATE -> hasSmallerCount(row, 2);
+            case RANK ->
+                row.getLong(2) <= 3
+                        && computeWitness(row, InputData.EVENTS).stream()
+                                .anyMatch(witness -> witness.getGroup().equals(row.getGroup()))
+                        && (!expectedRowsByGroup.containsKey(row.getGroup())
+                                || (row.getLong(1) <= getExpectedValue(row, 1)
+                                        && row.getLong(2) <= getExpectedValue(row, 2)));
+            case FRAME_CHAIN, LONG_FRAME_CHAIN, CUMULATE_CHAIN -> row.getLong(2) == 0 && hasSmallerCount(row, 1);
+            default -> true;
+        };
+    }
+
+    /** Returns the result over only the input rows whose ids are the first columns of {@code row}. Column i refers to {@code tables[i]}. */
+    private List<Row> computeWitness(Row row, String... tables) {
+        List<Reference.RowId> ids = new ArrayList<>();
+        for (int column = 0; column < tables.length; column++) {
+            if (row.values().get(column) instanceof Long id) {
+                ids.add(new Reference.RowId(tables[column], id));
+            }
+        }
+        return reference.computeResultOverRows(template, ids);
+    }
+
+    /** {@code column} is a sum of positive terms. A subset with the group's whole sum gives the expected row. */
+    private boolean hasSmallerCount(Row row, int column) {
+        return row.getLong(column) > 0 && row.getLong(column) < getExpectedValue(row, column);
+    }
+
+    private static Map<Row, Long> countRows(List<Row> rows) {
+        return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+    }
+
+    private long getExpectedValue(Row row, int column) {
+        Row expectedRow = expectedRowsByGroup.get(row.getGroup());
+        return expectedRow == null ? 0 : expectedRow.getLong(column);
+    }
+}
