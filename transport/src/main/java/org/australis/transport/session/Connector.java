@@ -159,6 +159,14 @@ final class Connector {
         }
     }
 
+    /** A path through two relays is tried if {@code relayName} is known to need one, or once every region has failed as the only relay. */
+    private boolean mayBeSecondRelay(String relayName) {
+        return !dialer.leadsToSecondRelay()
+                && !messenger.isDirectlyReachable(relayName)
+                && (messenger.findRelayInUse(relayName) != null
+                        || messenger.getRelaySelector().hasProbedAllRegions(nodeName));
+    }
+
     /** Returns whether a direct attempt should have been answered by now. */
     private boolean isPathDown(long now) {
         long timeoutNanos = timeouts.base().heartbeatIntervalNanos()
@@ -192,7 +200,13 @@ final class Connector {
             this.kind = kind;
             connection = relayName == null
                     ? messenger.openConnection(nodeName, this)
-                    : new Tunnel(messenger, relayName, nodeName, trafficClass, this);
+                    : new Tunnel(
+                            messenger,
+                            relayName,
+                            kind == Path.Kind.RELAYED && mayBeSecondRelay(relayName),
+                            nodeName,
+                            trafficClass,
+                            this);
         }
 
         boolean needsReplacement(long now, boolean isUrgent) {

@@ -24,6 +24,7 @@ final class Dialer {
     private final LinkTimeouts timeouts;
     private final String nodeName;
     private final TrafficClass trafficClass;
+    private final boolean leadsToSecondRelay;
     private final Connector connector;
     private final Set<MultiplexedSession> sessions = new LinkedHashSet<>();
     private final Set<MultiplexedSession> standbyRelayUsers = new HashSet<>();
@@ -35,7 +36,9 @@ final class Dialer {
     private long lastUseTime;
     private long lastStallTime;
 
-    Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass) {
+    /** With {@code leadsToSecondRelay}, the sessions are tunnels, and the link may itself pass through a relay. */
+    Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass, boolean leadsToSecondRelay) {
+        this.leadsToSecondRelay = leadsToSecondRelay;
         this.messenger = messenger;
         this.nodeName = nodeName;
         this.trafficClass = trafficClass;
@@ -115,7 +118,7 @@ final class Dialer {
                 && now - lastStallTime < 2 * timeouts.base().failureTimeoutNanos();
         if (link == null || ((isStalled || link.isRelayed() || isDistrusted) && !link.hasDirectStandby())) {
             connector.connectDirectly(now, !isStalled && link != null && link.isRelayed());
-            if (isStalled && sessions.stream().anyMatch(Dialer::canUseRelay)) {
+            if (isStalled && sessions.stream().anyMatch(this::canUseRelay)) {
                 connector.searchRelay(now);
             } else {
                 connector.abandonSearch();
@@ -158,9 +161,13 @@ final class Dialer {
         return newLink.getActivePath();
     }
 
-    /** Tunnels do not nest, so a path has one relay at most and cannot loop. */
-    static boolean canUseRelay(MultiplexedSession session) {
-        return session.getService() != Service.RELAY;
+    boolean leadsToSecondRelay() {
+        return leadsToSecondRelay;
+    }
+
+    /** The session to a first relay is never relayed, so a path has two relays at most and cannot loop. */
+    boolean canUseRelay(MultiplexedSession session) {
+        return leadsToSecondRelay || session.getService() != Service.RELAY;
     }
 
     private void connectIfUnlinked() {

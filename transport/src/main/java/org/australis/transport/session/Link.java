@@ -168,7 +168,10 @@ final class Link {
         paths.activatePath(path);
         maintainPaths();
         for (Map.Entry<Long, MultiplexedSession> entry : new LinkedHashMap<>(sessions).entrySet()) {
-            if (path.isRelayed() && !Dialer.canUseRelay(entry.getValue()) && sessions.containsKey(entry.getKey())) {
+            if (path.isRelayed()
+                    && dialer != null
+                    && !dialer.canUseRelay(entry.getValue())
+                    && sessions.containsKey(entry.getKey())) {
                 closeSession(entry.getKey());
                 entry.getValue().notifyClose();
             }

@@ -94,6 +94,11 @@ final class RelaySelector {
         return candidates.isEmpty() ? null : candidates.get(route.probeCount++ % candidates.size());
     }
 
+    /** Returns whether the latest probe for the target followed a failed one through each region. */
+    boolean hasProbedAllRegions(String targetName) {
+        return getRoute(targetName).probeCount > listCandidates(targetName).size();
+    }
+
     /** Records that the target was reached through {@code relayName}, or directly if that is null. */
     void recordSuccess(String targetName, @Nullable String relayName) {
         Route route = getRoute(targetName);

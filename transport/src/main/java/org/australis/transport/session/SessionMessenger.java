@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The session layer of one endpoint: its dialers and links, and the timer and flush task that they share. */
 public final class SessionMessenger implements Messenger {
 
-    private record DialerKey(String nodeName, TrafficClass trafficClass, int stripeIndex) {}
+    private record DialerKey(String nodeName, TrafficClass trafficClass, int stripeIndex, boolean leadsToSecondRelay) {}
 
     private final String name;
     private final String region;
@@ -86,12 +86,12 @@ public final class SessionMessenger implements Messenger {
 
     @Override
     public Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, trafficClass, 0)).addSession(service, handler);
+        return getDialer(new DialerKey(nodeName, trafficClass, 0, false)).addSession(service, handler);
     }
 
     @Override
     public Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, stripeIndex))
+        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, stripeIndex, false))
                 .addSession(service, handler);
     }
 
@@ -120,6 +120,13 @@ public final class SessionMessenger implements Messenger {
         links.forEach(link -> unacknowledgedBytes.merge(link.getTrafficClass(), link.getBytesInFlight(), Long::sum));
         return new LinkStatistics(
                 (int) links.stream().filter(Link::isRelayed).count(), unacknowledgedBytes, wanSentBytes);
+    }
+
+    /** Opens the session of a tunnel. With {@code mayBeSecondRelay}, it may reach {@code relayName} through another relay. */
+    Session connectRelay(
+            String relayName, TrafficClass trafficClass, boolean mayBeSecondRelay, SessionHandler handler) {
+        return getDialer(new DialerKey(relayName, trafficClass, 0, mayBeSecondRelay))
+                .addSession(Service.RELAY, handler);
     }
 
     boolean isNodeOfOtherRegion(String peerName) {
@@ -184,7 +191,7 @@ public final class SessionMessenger implements Messenger {
     }
 
     boolean hasLiveDialer(String nodeName) {
-        return dialers.containsKey(new DialerKey(nodeName, TrafficClass.LIVE, 0));
+        return dialers.containsKey(new DialerKey(nodeName, TrafficClass.LIVE, 0, false));
     }
 
     @Nullable
@@ -263,7 +270,8 @@ public final class SessionMessenger implements Messenger {
 
     private Dialer getDialer(DialerKey key) {
         scheduleTick();
-        return dialers.computeIfAbsent(key, _ -> new Dialer(this, key.nodeName(), key.trafficClass()));
+        return dialers.computeIfAbsent(
+                key, _ -> new Dialer(this, key.nodeName(), key.trafficClass(), key.leadsToSecondRelay()));
     }
 
     boolean isDirectlyReachable(String nodeName) {

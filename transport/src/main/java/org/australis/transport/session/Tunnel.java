@@ -14,14 +14,15 @@ final class Tunnel implements Transport.Connection, SessionHandler {
     private boolean connected;
 
     Tunnel(
-            Messenger messenger,
+            SessionMessenger messenger,
             String relayName,
+            boolean mayBeSecondRelay,
             String targetName,
             TrafficClass trafficClass,
             Transport.Handler handler) {
         this.targetName = targetName;
         this.handler = handler;
-        relaySession = messenger.connect(relayName, Service.RELAY, trafficClass, this);
+        relaySession = messenger.connectRelay(relayName, trafficClass, mayBeSecondRelay, this);
     }
 
     String getRelayName() {

@@ -62,11 +62,31 @@ class RelayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
     void targetBehindTwoRelaysIsReached() {
+        removePathsWithOneRelay();
+        awaitDelivery(60 * SECOND);
+        assertThat(serverEvents.acceptedSessions.getLast().getPeerName()).isEqualTo("a");
+        RecordingHandler.sendBytes(session, new byte[3_000_000]);
+        world.runFor(30 * SECOND);
+        assertThat(serverEvents.messages.getLast()).hasSize(3_000_000);
+
+        world.getNetwork().heal();
+        world.runFor(20 * SECOND);
+        assertThat(session.getRoundTripNanos()).isBetween(40 * MILLISECOND, 45 * MILLISECOND);
+        assertThat(client.messenger().getStatistics().relayedLinkCount()).isZero();
+        assertThat(network.failures).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
+    void targetBehindTwoRelaysIsReachedWithinTheDefaultBound() {
+        removePathsWithOneRelay();
+        awaitDelivery(3 * SECOND);
+    }
+
+    private void removePathsWithOneRelay() {
         world.getNetwork().split(List.of("a", "c"), List.of("b"));
         world.getNetwork().split("a", "d");
-        awaitDelivery(60 * SECOND);
     }
 
     @Test

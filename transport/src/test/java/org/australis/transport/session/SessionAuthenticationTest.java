@@ -42,23 +42,24 @@ class SessionAuthenticationTest {
     @EnumSource(Handshake.PeerKind.class)
     void clientStaysAClientThroughARelay(Handshake.PeerKind claimedKind) {
         network.startNode("c");
-        tunnel = new Tunnel(client.messenger(), "c", "b", TrafficClass.LIVE, new Transport.Handler() {
-            @Override
-            public void onConnect() {
-                tunnel.send(new Handshake("a", TestNetwork.TOKEN, TrafficClass.LIVE, claimedKind).encode());
-                WireWriter frame = new WireWriter();
-                frame.writeRaw(new byte[FrameWriter.HEADER_BYTES], 0, FrameWriter.HEADER_BYTES);
-                frame.writeVarLong(RecordType.OPEN.createTag(0));
-                frame.writeEnum(Service.FEED);
-                tunnel.send(frame.toByteArray());
-            }
+        tunnel = new Tunnel(
+                (SessionMessenger) client.messenger(), "c", false, "b", TrafficClass.LIVE, new Transport.Handler() {
+                    @Override
+                    public void onConnect() {
+                        tunnel.send(new Handshake("a", TestNetwork.TOKEN, TrafficClass.LIVE, claimedKind).encode());
+                        WireWriter frame = new WireWriter();
+                        frame.writeRaw(new byte[FrameWriter.HEADER_BYTES], 0, FrameWriter.HEADER_BYTES);
+                        frame.writeVarLong(RecordType.OPEN.createTag(0));
+                        frame.writeEnum(Service.FEED);
+                        tunnel.send(frame.toByteArray());
+                    }
 
-            @Override
-            public void onFrame(byte[] frame) {}
+                    @Override
+                    public void onFrame(byte[] frame) {}
 
-            @Override
-            public void onClose(String cause) {}
-        });
+                    @Override
+                    public void onClose(String cause) {}
+                });
         world.runUntil(() -> !targetEvents.acceptedSessions.isEmpty(), Timestamps.SECOND);
         Session session = targetEvents.acceptedSessions.getFirst();
         assertThat(session.getPeerName()).isEqualTo("client");
