@@ -169,9 +169,11 @@ final class StageInputs implements FragmentInput {
         boolean hadBusyProducer = hasBusyProducer;
         hasBusyProducer = false;
         long dueFrontier = union.getDueFrontier();
+        long recentFrom = union.findRecentInputStart();
         for (InputChannel channel : channels) {
             channel.getReceiver().setDueFrontier(dueFrontier);
             channel.getReceiver().poll();
+            channel.getReceiver().fetchRecentGap(recentFrom);
             hasBusyProducer |= channel.isProducerBusy();
         }
         progress.getChannels().forEach(channel -> channel.getReceiver().poll());

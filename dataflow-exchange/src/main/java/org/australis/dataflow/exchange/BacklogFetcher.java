@@ -157,6 +157,31 @@ final class BacklogFetcher implements SessionHandler {
         }
     }
 
+    /** Fetches a gap that begins at or after {@code recentFrom}, as a failover leaves. Its rows are due before any backlog is fetched. */
+    void fetchRecentGap(List<Upstream> upstreams, long recentFrom) {
+        if (request != null
+                || recentFrom >= feed.getLiveFrontier()
+                || feed.getLiveFrontier() <= feed.getStableFrontier()) {
+            return;
+        }
+        for (Span gap : feed.findGaps(Timestamps.subtract(recentFrom, 1), feed.getLiveFrontier())) {
+            if (gap.from() < Math.max(recentFrom, feed.getEvictedEnd())
+                    || verifiedSpans.contains(gap.from(), gap.to())) {
+                continue;
+            }
+            for (Upstream upstream : upstreams) {
+                if (isUsable(upstream)
+                        && upstream.getLiveFrontier() >= gap.to()
+                        && (followed == null || upstream.equals(followed))
+                        && !upstream.wasBusyWithin(endpoint.timeouts().sessionTimeoutNanos())) {
+                    startFetch(upstream, gap.from(), gap.to());
+                    isTentativeFetch = true;
+                    return;
+                }
+            }
+        }
+    }
+
     /** Fetches the due windows of a scan that receives no input at any replica. */
     void fetchOpenWindows(List<Upstream> upstreams) {
         long from = feed.getLiveFrontier();

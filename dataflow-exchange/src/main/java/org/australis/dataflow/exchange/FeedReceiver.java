@@ -133,6 +133,13 @@ public final class FeedReceiver {
         fetcher.setDueFrontier(frontier);
     }
 
+    /** Starts to fetch a gap between live segments that begins at or after {@code recentFrom}, unless a fetch is running. */
+    public void fetchRecentGap(long recentFrom) {
+        if (!closed) {
+            fetcher.fetchRecentGap(selector.getActiveUpstreams(), recentFrom);
+        }
+    }
+
     /** Discards what arrives outside {@code span} from now on. Other versions of the query produce that output. */
     public void limitSpan(Span span) {
         acceptedSpan = span;

@@ -1,5 +1,6 @@
 package org.australis.dataflow.exchange;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,8 +30,12 @@ public final class LiveBroadcaster {
     private static final long HISTORY_BYTES = 512 << 10;
     private static final int CONFIRMATION_BYTES = 96;
 
-    /** It is its own encoder, because a method reference would be allocated for each subscriber. */
-    private record Entry(FeedMessage message, long end, long publishNanos, int byteCount)
+    /**
+     * It is its own encoder, because a method reference would be allocated for each subscriber.
+     *
+     * @param revisesOldOutput whether it revises output that has left the history, and so is past its bound
+     */
+    private record Entry(FeedMessage message, long end, long publishNanos, int byteCount, boolean revisesOldOutput)
             implements Consumer<WireWriter> {
         @Override
         public void accept(WireWriter writer) {
@@ -41,6 +46,9 @@ public final class LiveBroadcaster {
     private static final class Subscriber {
         final Session session;
         final long from;
+        /** The sequence numbers of the revisions of old output that wait until no other entry does. */
+        final ArrayDeque<Long> deferredSequences = new ArrayDeque<>();
+
         long nextSequence;
         boolean skippedSegments = true;
         boolean needsProgress = true;
@@ -64,6 +72,9 @@ public final class LiveBroadcaster {
     private final ArrayList<Entry> history = new ArrayList<>();
     private long firstSequence;
     private long historyBytes;
+    /** The end of the newest entry that has left the history. */
+    private long expiredEnd = Timestamps.BEGINNING;
+
     private long stableFrontier;
     private long liveFrontier;
     private boolean pushedLastStableSegment = true;
@@ -168,7 +179,8 @@ public final class LiveBroadcaster {
 
     private void pushMessage(FeedMessage message, long end, int byteCount) {
         expireHistory();
-        history.add(new Entry(message, end, endpoint.monotonicNanos(), byteCount));
+        boolean revisesOldOutput = message instanceof FeedMessage.Data data && data.isRevision() && end <= expiredEnd;
+        history.add(new Entry(message, end, endpoint.monotonicNanos(), byteCount, revisesOldOutput));
         historyBytes += byteCount;
         sendToAll();
         if (byteCount > HISTORY_BYTES) {
@@ -259,8 +271,9 @@ public final class LiveBroadcaster {
 
     private void sendPending(Subscriber subscriber) {
         Session session = subscriber.session;
-        if (subscriber.nextSequence < firstSequence) {
-            subscriber.nextSequence = firstSequence;
+        if (Objects.requireNonNullElse(subscriber.deferredSequences.peek(), subscriber.nextSequence) < firstSequence) {
+            subscriber.deferredSequences.removeIf(sequence -> sequence < firstSequence);
+            subscriber.nextSequence = Math.max(subscriber.nextSequence, firstSequence);
             subscriber.isOverrun = true;
             subscriber.skippedSegments = true;
             subscriber.needsProgress = true;
@@ -272,11 +285,20 @@ public final class LiveBroadcaster {
         }
         while (session.isWritable() && subscriber.nextSequence < firstSequence + history.size()) {
             Entry entry = history.get((int) (subscriber.nextSequence++ - firstSequence));
-            if (entry.end() > subscriber.from) {
+            if (entry.end() > subscriber.from && entry.revisesOldOutput()) {
+                subscriber.deferredSequences.add(subscriber.nextSequence - 1);
+            } else if (entry.end() > subscriber.from) {
                 sendEntry(subscriber, entry);
             }
         }
         sendDueProgress(subscriber);
+        while (session.isWritable() && !subscriber.deferredSequences.isEmpty()) {
+            Entry entry = history.get((int) (subscriber.deferredSequences.remove() - firstSequence));
+            // The consumer has learned the stable frontier, and fetches what it could not confirm.
+            if (entry.end() > stableFrontier) {
+                sendEntry(subscriber, entry);
+            }
+        }
     }
 
     private void sendDueProgress(Subscriber subscriber) {
@@ -316,6 +338,7 @@ public final class LiveBroadcaster {
         long oldestNanos = endpoint.monotonicNanos() - HISTORY_NANOS;
         while (!history.isEmpty()
                 && (historyBytes > HISTORY_BYTES || history.getFirst().publishNanos() < oldestNanos)) {
+            expiredEnd = Math.max(expiredEnd, history.getFirst().end());
             historyBytes -= history.removeFirst().byteCount();
             firstSequence++;
         }

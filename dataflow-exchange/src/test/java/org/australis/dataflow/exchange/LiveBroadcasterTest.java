@@ -45,6 +45,31 @@ class LiveBroadcasterTest {
                         message instanceof FeedMessage.Progress progress && progress.stableFrontier() == 100);
     }
 
+    @Test
+    void liveSegmentOvertakesTheRevisionsOfOldOutput() {
+        TestNetwork network = new TestNetwork();
+        LiveBroadcaster broadcaster = new LiveBroadcaster(network.startNode("a"), 0);
+        List<MissingInput> missing =
+                List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("1"), "", 0));
+        broadcaster.publish(Segment.create(0, 100, Batch.EMPTY, missing), 0, false);
+        network.world.runFor(10 * Timestamps.SECOND);
+        Session session = createSession();
+        broadcaster.addSubscriber(session, 0);
+        broadcaster.publish(Segment.create(0, 1, Batch.EMPTY, missing), 0, true);
+        broadcaster.publish(Segment.create(1, 2, Batch.EMPTY, missing), 0, true);
+        broadcaster.publish(Segment.create(100, 101, Batch.EMPTY, missing), 0, false);
+
+        allowedMessageCount = 4;
+        broadcaster.onWritable(session);
+
+        assertThat(sentMessages.subList(1, 4))
+                .map(message -> message instanceof FeedMessage.Continuation continuation
+                        ? continuation.unlabeled()
+                        : (FeedMessage.Data) message)
+                .map(data -> data.segment().from())
+                .containsExactly(100L, 0L, 1L);
+    }
+
     @SuppressWarnings("unchecked")
     private Session createSession() {
         return (Session) Proxy.newProxyInstance(

@@ -119,6 +119,12 @@ public final class SUnion {
                 timeline.getOverdueFrontier(), environment.clock().monotonicNanos() - timeline.getDeadlineNanos() / 2);
     }
 
+    /** Returns the start of the input whose deadline has not passed, or {@code Timestamps.END} if no input is recent. */
+    public long findRecentInputStart() {
+        return timeline.findLastSentBy(
+                timeline.getLiveFrom(), environment.clock().monotonicNanos() - timeline.getDeadlineNanos());
+    }
+
     /** Returns whether a boundary beyond {@code frontier} was sent more than {@code ageNanos} ago. */
     public boolean isLagging(long frontier, long ageNanos) {
         long origin = timeline.findOrigin(frontier);
