@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why the query is outdated, or empty if it is not
  * @param replacement a plan that can take over at any boundary, on the same nodes, without omitting or repeating a row
+ * @param boundaryDelayNanos how far after the latest input the replacement takes over
  */
-record PlanComparison(String problem, @Nullable QueryPlan replacement) {
+record PlanComparison(String problem, @Nullable QueryPlan replacement, long boundaryDelayNanos) {
     private static final String OUTDATED = "its plan is from an earlier release, and can give wrong results; ";
 
-    /** A new version has no output until it has read its lookback, so an operator chooses the moment for a longer one. */
+    /** A new version has no output until it has read its lookback, so it collects the rest of a longer one from live input. */
     private static final long MAX_LOOKBACK_NANOS = 300 * Timestamps.SECOND;
 
     static PlanComparison comparePlans(QueryEntry query, boolean hasEndedStage, SqlCatalog catalog) {
@@ -56,7 +57,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
         JsonNode storedTree = Json.MAPPER.valueToTree(query.plan());
         boolean ignoresStreams = hasEndedStage || hasEndedScan(query);
         if (!ignoresStreams && plans.stream().anyMatch(plan -> storedTree.equals(Json.MAPPER.valueToTree(plan)))) {
-            return new PlanComparison("", null);
+            return new PlanComparison("", null, 0);
         }
         boolean readsView = QueryPlanner.validateView(select, catalog).dependencies().stream()
                 .anyMatch(name -> catalog.findViewText(name) != null);
@@ -69,7 +70,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
 
     /** Returns the result for a query that only a statement can replace. */
     static PlanComparison requireStatement(String cause) {
-        return new PlanComparison(OUTDATED + "it is not replaced automatically, because " + cause, null);
+        return new PlanComparison(OUTDATED + "it is not replaced automatically, because " + cause, null, 0);
     }
 
     PlanCheckEntry toEntry() {
@@ -96,13 +97,14 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
         if (VersionPlanner.hasUnboundedLookback(plan)) {
             return requireStatement("its lookback is unbounded");
         }
-        if (!ignoresStreams && VersionPlanner.computeLookback(plan) > MAX_LOOKBACK_NANOS) {
-            return requireStatement("its lookback exceeds " + Durations.formatDuration(MAX_LOOKBACK_NANOS));
-        }
         if (readsView && !removeFunctionVersions(stored).equals(removeFunctionVersions(plan))) {
             return requireStatement("a view that it reads may have been created again with other SQL");
         }
-        return new PlanComparison(OUTDATED + "it is being replaced", plan);
+        return new PlanComparison(OUTDATED + "it is being replaced", plan, ignoresStreams ? 0 : computeBoundaryDelay(plan));
+    }
+
+    static long computeBoundaryDelay(QueryPlan plan) {
+        return Math.max(0, VersionPlanner.computeLookback(plan) - MAX_LOOKBACK_NANOS);
     }
 
     private static List<?> listTopology(QueryPlan plan) {

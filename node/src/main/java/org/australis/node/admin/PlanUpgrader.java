@@ -124,7 +124,7 @@ public final class PlanUpgrader {
             return scheduler.offload(
                     () -> putCheck(draft, query, PlanComparison.comparePlans(query, nodes.hasEndedStage(), draft)));
         }
-        if (nodes.hasDuplicateState(draft.getSnapshot())) {
+        if (nodes.hasDuplicateState(draft.getSnapshot()) || hasPendingShorterUpgrade(draft.getSnapshot(), query)) {
             return CompletableFuture.completedFuture(false);
         }
         return replacer.canCommitFence(draft.getSnapshot(), query)
@@ -140,10 +140,16 @@ public final class PlanUpgrader {
         if (plan == null) {
             return CompletableFuture.completedFuture(putCheck(draft, query, comparison));
         }
-        return replacer.replacePlan(query, plan, draft).thenApply(boundary -> {
+        return replacer.replacePlan(query, plan, comparison.boundaryDelayNanos(), draft).thenApply(boundary -> {
             LOG.info("Replacing the outdated plan of query {} at {}", query.name(), Timestamps.format(boundary));
             return true;
         });
+    }
+
+    /** The state of a version with a late boundary can keep the upgrades on its nodes waiting, so those with earlier ones come first. */
+    private static boolean hasPendingShorterUpgrade(CatalogSnapshot snapshot, QueryEntry query) {
+        long delayNanos = PlanComparison.computeBoundaryDelay(query.plan());
+        return listPendingQueries(snapshot).stream().anyMatch(other -> PlanComparison.computeBoundaryDelay(other.plan()) < delayNanos);
     }
 
     private static boolean putCheck(CatalogDraft draft, QueryEntry query, PlanComparison comparison) {

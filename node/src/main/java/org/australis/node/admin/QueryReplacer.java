@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import java.util.function.ToLongFunction;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -88,7 +89,7 @@ final class QueryReplacer {
         return Futures.prefixError(
                 findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
                     requireNoGap(statement, draft, oldVersion, candidate, recordEnd);
-                    return putVersions(draft, oldVersion, candidate, recordEnd, true);
+                    return putVersions(draft, oldVersion, candidate, recordEnd);
                 }),
                 statement.position().toString());
     }
@@ -147,7 +148,7 @@ long earliestStart, CatalogDraft draft) {
     }
 
     /** Continues a version that has not failed with {@code plan}, which has the same scans and stages. Returns the boundary. */
-    CompletableFuture<Long> replacePlan(QueryEntry oldVersion, QueryPlan plan, CatalogDraft draft) {
+    CompletableFuture<Long> replacePlan(QueryEntry oldVersion, QueryPlan plan, long boundaryDelayNanos, CatalogDraft draft) {
         QueryEntry candidate = new QueryEntry(
                 draft.allocateQueryId(),
                 oldVersion.name(),
@@ -162,7 +163,7 @@ long earliestStart, CatalogDraft draft) {
                         .map(scan -> new QueryEntry.ScanAssignment(scan.deadlineNanos(), Long.MAX_VALUE))
                         .toList(),
                 oldVersion.stages());
-        return putVersions(draft, oldVersion, candidate, Timestamps.END, false);
+        return editAtFence(draft, List.of(oldVersion), fence -> putVersionsAtFence(draft, oldVersion, candidate, fence, boundaryDelayNanos));
     }
 
     /** Returns whether every partition that the replacement of {@code version} fences can commit. */
@@ -235,27 +236,30 @@ long earliestStart, CatalogDraft draft) {
             CatalogDraft draft,
             QueryEntry oldVersion,
             QueryEntry candidate,
-            long recordEnd,
-            boolean cancelsScheduledVersions) {
-        CatalogSnapshot snapshot = draft.getSnapshot();
+            long recordEnd) { CatalogSnapshot snapshot = draft.getSnapshot();
         List<QueryEntry> fencedVersions = oldVersion.listVersions(snapshot).stream()
-                .filter(version -> version.id() == oldVersion.id() || (cancelsScheduledVersions && !version.dropped()))
+                .filter(version -> version.id() == oldVersion.id() || !version.dropped())
                 .toList();
         boolean mayCancel = fencedVersions.size() > 1;
         if (recordEnd != Timestamps.END && (!mayCancel || recordEnd > oldVersion.computeRecordStart())) {
             return endpoint.scheduler()
                     .offload(() -> VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd));
         }
-        fencedVersions.stream()
-                .flatMap(version -> version.plan().scans().stream())
+        return editAtFence(draft, fencedVersions, fence -> putVersionsAfterCancellation(draft, oldVersion, candidate, fence, recordEnd, mayCancel));
+    }
+
+    /** Fences the tables of {@code fencedVersions}, and resolves the fence in {@code draft}. {@code editor} returns the boundary. */
+    private CompletableFuture<Long> editAtFence(CatalogDraft draft, List<QueryEntry> fencedVersions, ToLongFunction<QueryFence> editor) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        fencedVersions.stream().flatMap(version -> version.plan().scans().stream())
                 .forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
         return QueryFence.commitFence(caller, snapshot, fencedVersions)
                 .thenCompose(fence -> endpoint.scheduler()
-                        .offload(() -> resolveFence(draft, oldVersion, candidate, fence, recordEnd, mayCancel)))
+                        .offload(() -> { long boundary = editor.applyAsLong(fence); fence.putResolution(draft); return boundary; }))
                 .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, fencedVersions, error));
     }
 
-    private static long resolveFence(
+    private static long putVersionsAfterCancellation(
             CatalogDraft draft,
             QueryEntry oldVersion,
             QueryEntry candidate,
@@ -266,15 +270,13 @@ long earliestStart, CatalogDraft draft) {
                 ? ScheduledVersions.cancelVersions(draft, oldVersion, candidate, fence)
                 : oldVersion;
         long knownEnd = predecessor.dropped() ? predecessor.computeRecordStart() : recordEnd;
-        long boundary = knownEnd != Timestamps.END
+        return knownEnd != Timestamps.END
                 ? VersionPlanner.putVersions(draft, predecessor, candidate, knownEnd)
-                : putVersionsAtFence(draft, oldVersion, candidate, fence);
-        fence.putResolution(draft);
-        return boundary;
+                : putVersionsAtFence(draft, oldVersion, candidate, fence, 0);
     }
 
     private static long putVersionsAtFence(
-            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence) {
+            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence, long boundaryDelayNanos) {
         boolean hasEmptyScan = QueryFence.hasEmptyScan(draft.getSnapshot(), oldVersion);
         if (!hasEmptyScan && !fence.limitsQuery(draft.getSnapshot(), oldVersion)) {
             throw createRefusal(oldVersion, "all of its streams are closed, so its record has ended");
@@ -286,7 +288,7 @@ long earliestStart, CatalogDraft draft) {
                 candidate,
                 hasEmptyScan
                         ? recordStart
-                        : Math.max(recordStart, fence.computeBoundary(draft.getSnapshot(), oldVersion)));
+                        : Math.max(recordStart, Timestamps.add(fence.computeBoundary(draft.getSnapshot(), oldVersion), boundaryDelayNanos)));
         if (hasEmptyScan && boundary > recordStart) {
             throw createRefusal(
                     oldVersion,

@@ -91,19 +91,6 @@ class OutdatedPlanTest {
     }
 
     @Test
-    void longLookbackIsLeftToAStatement() {
-        QueryEntry expected = createFormerQuery(
-                "AS SELECT MAX(HEALPIX(8, snr, snr)) OVER (ORDER BY ts RANGE INTERVAL '1' HOUR PRECEDING) AS cell FROM events",
-                "HEALPIX_V2",
-                "HEALPIX");
-
-        restartNodes();
-
-        assertThat(getQuery().id()).isEqualTo(expected.id());
-        assertThat(getPlanProblem()).contains("lookback");
-    }
-
-    @Test
     void endedQueryIsNotFencedRepeatedly() {
         cluster.executeSql("CREATE QUERY q AS " + SELECT_CELL + "events; ALTER STREAM '1' INTO events CLOSE");
         storeFormerPlan("HEALPIX_V2", "HEALPIX");
