@@ -6,6 +6,8 @@ Status: open
 - **Symptom.** A statement waits at a paused node, and its HTTP client times out. If a proxy keeps the connection open, or a split holds back the
   FIN or the reset, the resumed node runs the statement on newer objects.
 - **Cause.** An HTTP client sends nothing after its request.
-- **No fix at the node is possible.** It receives the same bytes whether such a client has given up or still waits, and one that waits must be served.
-  Refusing every request after a pause would not cover a delay in the network. A version or a second request from the client would break `curl`.
-- **Test.** `HttpServerTest.detectsAClientThatHasTimedOutWithoutADeliveredClose`, which is expected to fail.
+- **Fixed: a pause of the node that gets the request.** That node can tell that it was paused for 5 s or more. `PauseGuard` then asks the catalog leader whether a table, view or query
+  changed meanwhile. If so, or without an answer, the requests that it reads in the next 2 s change nothing. Cost: a client that still waits gets 503 in that case.
+- **Open: any other delay**, such as one in a proxy or at the coordinator, and a delayed `ALTER STREAM`. The node receives the same bytes whether the client has given up or still waits, and one that waits must be served.
+  A version or a second request from the client would break `curl`.
+- **Tests.** `PauseGuardTest`, and `HttpServerTest.detectsAClientThatHasTimedOutWithoutADeliveredClose`, which is expected to fail.

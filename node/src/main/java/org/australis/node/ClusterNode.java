@@ -1,5 +1,6 @@
 package org.australis.node;
 
+import org.australis.node.admin.PauseGuard;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -124,7 +125,11 @@ public final class ClusterNode {
         tokens.setAdminTokenHash(tokenHash);
     }
 
-    public Catalog getCatalog() {
+    public PauseGuard createPauseGuard() {
+ return new PauseGuard(endpoint.environment(), catalog);
+}
+
+public Catalog getCatalog() {
         return catalog;
     }
 

@@ -1,5 +1,6 @@
 package org.australis.server;
 
+import org.australis.node.admin.PauseGuard;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -50,7 +51,8 @@ public final class NodeServer implements AutoCloseable {
                 process.compute(() -> startClusterNode(endpoint)).join();
         client = AustralisClient.attach(process, endpoint);
         NodeMetrics metrics = new NodeMetrics(process, clusterNode);
-        router = new ApiRouter(client, new LocalNode(process, endpoint, clusterNode, client), metrics::formatMetrics);
+        PauseGuard pauseGuard = process.compute(clusterNode::createPauseGuard).join();
+router = new ApiRouter(client, new LocalNode(process, endpoint, clusterNode, client, pauseGuard), metrics::formatMetrics);
         httpServer = HttpServer.start(
                 ListenAddresses.selectAddress(httpAddress.getHostString(), httpAddress.getPort(), tls != null),
                 tls,

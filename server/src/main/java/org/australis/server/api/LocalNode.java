@@ -1,5 +1,6 @@
 package org.australis.server.api;
 
+import org.australis.node.admin.PauseGuard;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -24,7 +25,7 @@ import org.australis.transport.rpc.CallerCheck;
 
 /** What the HTTP API asks of its own node. Each method blocks until the event loop has answered. */
 public record LocalNode(
-        ProcessEnvironment process, Endpoint endpoint, ClusterNode clusterNode, AustralisClient client) {
+        ProcessEnvironment process, Endpoint endpoint, ClusterNode clusterNode, AustralisClient client, PauseGuard pauseGuard) {
     private static final long HEALTH_TIMEOUT_SECONDS = 2;
 
     TableDefinition getTableDefinition(String table) {
@@ -63,7 +64,7 @@ public record LocalNode(
         };
         try {
             return process.submit(() -> change.apply(
-                            new AdminClient(endpoint, exchange.getPrincipal().tokenHash(), check)))
+                            new AdminClient(endpoint, exchange.getPrincipal().tokenHash(), pauseGuard.guardCheck(check))))
                     .join();
         } catch (CompletionException exception) {
             throw Futures.unwrapError(exception);
