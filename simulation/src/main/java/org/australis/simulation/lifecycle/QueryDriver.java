@@ -1,5 +1,8 @@
 package org.australis.simulation.lifecycle;
 
+import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.CatalogSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -25,7 +28,6 @@ final class QueryDriver {
     private final RunContext context;
     private final String name;
     private final DeliveredRecord record;
-    private final boolean mayInputExpire;
     private final List<Endpoint> endpoints;
     private final NavigableMap<Integer, QueryVersion> versionsByNumber = new TreeMap<>();
     private final List<RecordSubscriber> subscribers = new ArrayList<>();
@@ -39,8 +41,7 @@ final class QueryDriver {
     private boolean isPurged;
 
     /** Each of the {@code endpoints} runs one subscriber from the beginning. */
-    QueryDriver(RunContext context, String name, List<Endpoint> endpoints, boolean mayInputExpire) {
-        this.mayInputExpire = mayInputExpire;
+    QueryDriver(RunContext context, String name, List<Endpoint> endpoints) {
         this.context = context;
         this.name = name;
         this.endpoints = endpoints;
@@ -166,9 +167,7 @@ final class QueryDriver {
             context.waitUntil(reader::hasEnded, () -> "the last " + reader + " did not end");
             long latestStart = mayExpire ? Math.max(start, computeExpiryTime()) : start;
             if (!isExpired(reader)
-                    && !(mayHaveGap()
-                            && (reader.findGapEnd() > reader.getFrontier()
-                                    || reader.getFailure().contains("failed at the end")))
+                    && !hasUnavoidableGap(reader) && !(reader.getFailure().contains("failed at the end") && mayHaveGap(reader.getFrontier()))
                     && deliveredEnd > latestStart
                     && (reader.getStart() > latestStart || reader.getFrontier() < deliveredEnd)) {
                 throw record.createViolation("had delivered " + new Span(start, deliveredEnd) + ", but now begins at "
@@ -241,10 +240,29 @@ final class QueryDriver {
                                 && subscriber.findGapEnd() > context.eventTimeOrigin() + dropRequestTime));
     }
 
-    /** Trimmed input, the memory quota or a stream that is newer than a stopped version can prevent a recomputation. */
-    private boolean mayHaveGap() {
+    private boolean hasUnavoidableGap(RecordSubscriber subscriber) {
+        long gapEnd = subscriber.findGapEnd();
+        return gapEnd > subscriber.getFrontier() && mayHaveGap(subscriber.getFrontier()) && mayHaveGap(gapEnd - 1);
+    }
+
+    /** After the loss of all replicas, only trimmed input or the memory quota can prevent the recomputation of a result time. */
+    private boolean mayHaveGap(long resultTime) {
+CatalogSnapshot catalog = context.cluster().getCatalog();
+        List<QueryEntry> entries = catalog.list(QueryEntry.KIND).stream().filter(entry -> entry.resolveQueryName().equals(name)).toList();
+        long time = Math.max(resultTime, entries.stream().mapToLong(QueryEntry::computeRecordStart).min().orElse(start));
         return context.profile() == Profile.LOST_REPLICAS
-                && (mayInputExpire || mayFail || isDropped() || replacementCount > 0);
+                && entries.stream().filter(entry -> entry.span().from() <= time && time < entry.span().to())
+                        .anyMatch(entry -> canExceedQuota(entry) || readsExpiredInput(catalog, entry, time));
+    }
+
+    private boolean canExceedQuota(QueryEntry entry) {
+        return versionsByNumber.values().stream()
+                .anyMatch(version -> version.canFail() && version.formatSelect().equals(entry.sql()));
+    }
+
+    private static boolean readsExpiredInput(CatalogSnapshot catalog, QueryEntry entry, long resultTime) {
+        long inputFrom = Timestamps.subtract(resultTime, QueryShape.WINDOW_SECONDS * Timestamps.SECOND);
+        return entry.plan().scans().stream().anyMatch(scan -> TrimLimitEntry.findLimit(catalog, scan.table()) > inputFrom);
     }
 
     /** Only a drop, the memory quota, the retention of the record and the loss of all replicas may end a subscription. */
@@ -260,7 +278,7 @@ final class QueryDriver {
             scheduleResubscription(endpoint, subscriber, Timestamps.BEGINNING);
         } else if (mayFail && failure.contains("memory")) {
             scheduleResubscription(endpoint, subscriber, subscriber.getFrontier());
-        } else if (mayHaveGap() && subscriber.findGapEnd() > subscriber.getFrontier()) {
+        } else if (hasUnavoidableGap(subscriber)) {
             scheduleResubscription(endpoint, subscriber, subscriber.findGapEnd());
         } else {
             context.world()

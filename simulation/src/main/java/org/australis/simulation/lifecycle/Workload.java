@@ -118,7 +118,7 @@ final class Workload {
     }
 
     private void auditTable(String table, long retentionNanos) {
-        QueryDriver audit = new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1), false);
+        QueryDriver audit = new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1));
         QueryShape.Selection all = new QueryShape.Selection(
                 table, IntStream.rangeClosed(1, STREAMS_PER_TABLE).boxed().toList());
         audit.createQuery(new QueryShape(QueryShape.Kind.FILTER, all, all), "earliest");
@@ -215,8 +215,7 @@ final class Workload {
             QueryDriver query = new QueryDriver(
                     context,
                     "query_" + queries.size(),
-                    subscriberEndpoints,
-                    retentionsByTable.containsValue(SHORT_RETENTION_NANOS));
+                    subscriberEndpoints);
             queries.add(query);
             query.createQuery(drawShape(), random.nextBoolean() ? "earliest" : "latest");
         }
