@@ -5,5 +5,6 @@ Status: open
 - **Found by** the simulation: `soak 7320404 1 --chains`.
 - **Symptom.** With a `retention` of 5 s, a query with a 60 s frame that was created at 97 s started at 150 s.
 - **Cause.** `InputTimes.resolveStart` moves the start to the trim limit plus the lookback, so that the first frames are complete.
-- **Fix.** None was tried. Starting at once would give stable rows over incomplete frames, and a refusal would exclude the query for good. Tentative rows until the start would need an undo without stable rows.
+- **No fix gives exact rows.** Two runs that differ only in a trimmed row have the same stored input, but different results for every frame that contains that row. The start is the first
+  time at which no frame can. Starting at once would give stable rows over incomplete frames, and a refusal would exclude the query for good. Tentative rows until the start would need an undo without stable rows.
 - **Test.** `LatestStartTest`, which is expected to fail.

@@ -10,3 +10,4 @@ Status: open
   `lastMembershipVersion` could not do that: a stream that is created while no query runs gets no new membership version.
 - **Open: an earlier release.** It stored nothing that tells which streams existed. A guess could change stable rows, which is worse than the error.
 - **Tests.** `RecomputedRecordTest.lostFirstBlockIsRecomputedWithoutALaterStream`, and `lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputed`, which is expected to fail.
+  `readerOfAQueryThatAnEarlierReleaseDroppedGetsEveryRowOrTheGap` fails if that reader waits instead of getting the error.

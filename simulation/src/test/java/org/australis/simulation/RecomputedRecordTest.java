@@ -101,6 +101,17 @@ class RecomputedRecordTest {
     @Test
     @ExpectedToFail(value = "N248", withExceptions = AssertionError.class)
     void lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputed() {
+        assertThat(readDamagedRecordWithoutStoredEnd().getStableRows()).hasSize(30);
+    }
+
+    @Test
+    void readerOfAQueryThatAnEarlierReleaseDroppedGetsEveryRowOrTheGap() {
+        RecordReader reader = readDamagedRecordWithoutStoredEnd();
+
+        assertThat(reader.getFailure()).containsPattern(reader.getStableRows().size() == 30 ? "was dropped" : "has a gap.*retained from 1970");
+    }
+
+    private RecordReader readDamagedRecordWithoutStoredEnd() {
         createQuery(2);
         sendSeconds(60);
         script.cluster.executeSql("DROP QUERY q");
@@ -115,10 +126,9 @@ class RecomputedRecordTest {
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runFor(20 * SECOND);
 
-        assertThat(reader.getStableRows()).hasSize(30);
-    }
+        return reader; }
 
-    private void createQuery(int replicaCount) {
+ private void createQuery(int replicaCount) {
         script.createStream(READINGS, 1);
         script.createQuery("q", "replicas = " + replicaCount, WINDOW_COUNTS);
     }

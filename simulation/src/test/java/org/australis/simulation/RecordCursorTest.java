@@ -95,6 +95,20 @@ class RecordCursorTest {
     }
 
     @Test
+    void bareTimestampReadsAQueryAtACutOffNode() {
+        script.createQuery("q", EARLIEST + ", regions = 'r1,r2'", SELECT);
+        commitSpan(0, 10);
+        script.world.runFor(2 * SECOND);
+        script.world.getNetwork().isolate("r1");
+        script.world.runFor(10 * SECOND);
+
+        RecordReader reader = subscribe(new RecordCursor(SECOND));
+        script.world.runFor(10 * SECOND);
+
+        assertThat(reader.getStableRows()).isNotEmpty();
+    }
+
+    @Test
     void spanOfAnExpiredVersionIsAnError() {
         String statement = "CREATE OR REPLACE QUERY q WITH (retention = '20s') AS " + SELECT;
         script.cluster.executeSql(statement);
