@@ -29,7 +29,7 @@ def fetch_stable_frontier(transport: Transport, query: str, start: int) -> int:
     [status] = transport.request_json(f"{format_query_path(query)}/status", validate_result=require_replica)["queries"]
     frontier = END if status["ended"] else convert_to_nanoseconds(status["stable_frontier"], BEGINNING)
     if failure := status.get("record_failure"):
-        message = f"no output from {status['stable_frontier'] or 'the start'} on: {failure}"
+        message = f"the stable record ends at {status['stable_frontier'] or 'its start'}: {failure}"
         if start >= frontier:
             raise AustralisError("conflict", message)
         warnings.warn(message, RuntimeWarning, stacklevel=3)

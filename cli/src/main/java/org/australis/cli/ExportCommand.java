@@ -123,7 +123,7 @@ final class ExportCommand implements Callable<Integer> {
     /** Returns the default of {@code --until}. Throws CONFLICT if a failure ends the record at or before {@code --from}. */
     private long resolveEnd(StableRecord.Frontier frontier) {
         if (!frontier.failure().isEmpty()) {
-            String message = "no output from " + Timestamps.format(frontier.time()) + " on: " + frontier.failure();
+            String message = "the stable record ends at " + Timestamps.format(frontier.time()) + ": " + frontier.failure();
             if (from >= frontier.time()) {
                 throw new AustralisException(AustralisException.Code.CONFLICT, message);
             }

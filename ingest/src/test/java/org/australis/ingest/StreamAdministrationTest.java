@@ -232,7 +232,7 @@ class StreamAdministrationTest {
                         DataType.BOOLEAN);
         QueryPlan.Scan scan =
                 new QueryPlan.Scan(TABLE, predicate, new PlanNode.Input(0, IngestCluster.SCHEMA), 0, List.of());
-        QueryPlan plan = new QueryPlan(IngestCluster.SCHEMA, List.of(scan), List.of(), List.of(), 0);
+        QueryPlan plan = new QueryPlan(IngestCluster.SCHEMA, List.of(scan), List.of(), List.of(), 0, 0);
         List<QueryEntry.ScanAssignment> scans = List.of(new QueryEntry.ScanAssignment(SECOND, Long.MAX_VALUE));
         cluster.catalog.put(
                 QueryEntry.KIND,

@@ -62,6 +62,15 @@ class ContinuedVersionTest extends FailingQueryFixture {
     }
 
     @Test
+    void failedVersionIsContinuedAfterAllStreamsAreClosed() {
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings CLOSE; ALTER STREAM '2' INTO readings CLOSE");
+
+        script.cluster.executeSql(REPLACEMENT);
+
+        assertThat(readCompleteRecord()).hasSize(BURST_ROW_COUNT + nextSecond - 20);
+    }
+
+    @Test
     void subscriberGetsTheFailureOfAContinuation() {
         script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + PAIRS);
         sendSeconds(5);

@@ -111,6 +111,33 @@ class RecomputedRecordTest {
         assertThat(reader.getFailure()).containsPattern(reader.getStableRows().size() == 30 ? "was dropped" : "has a gap.*retained from 1970");
     }
 
+    @Test
+    void recordIsRecomputedAgainIfItsFinishedRepairIsLost() {
+        createQuery(2);
+        // A node scrubs one replica per second, so these delay the deletion of the repair.
+        IntStream.range(0, 20).forEach(index -> script.cluster.executeSql(
+                "CREATE QUERY other_" + index + " WITH (replicas = " + script.listNodeNames().size() + ") AS SELECT amount FROM markers"));
+        sendSeconds(60);
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(15 * SECOND);
+        eraseRecordNodes();
+        script.world.runUntil(() -> script.cluster.getCatalog().list(QueryEntry.KIND).stream().anyMatch(entry -> entry.isRepair() && entry.dropped()), 60 * SECOND);
+
+        eraseRecordNodes();
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(40 * SECOND);
+
+        assertThat(reader.getFailure()).isEqualTo("query q was dropped");
+        assertThat(reader.getStableRows()).hasSize(30);
+    }
+
+    private void eraseRecordNodes() {
+        for (String node : script.cluster.listReplicas("q", -1)) {
+            script.world.getProcess(node).getEnvironment().storage().delete("fragments");
+            script.world.getProcess(node).restart();
+        }
+    }
+
     private RecordReader readDamagedRecordWithoutStoredEnd() {
         createQuery(2);
         sendSeconds(60);

@@ -1,5 +1,8 @@
 package org.australis.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.australis.catalog.metadata.QueryEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -7,6 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Replaces a query with an unbounded lookback whose new version cannot read all of the old one's input. */
 class UnboundedReplacementTest {
+private static final String COUNTS = "SELECT COUNT(*) AS row_count" + ScriptedCluster.TUMBLING_WINDOWS;
     private static final String THROTTLED_COUNTS = """
             WITH kept AS (SELECT ts FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '0.5' SECOND)))
             SELECT COUNT(*) AS row_count
@@ -27,5 +31,30 @@ class UnboundedReplacementTest {
         script.waitUntilStable(reader, 40);
 
         assertThat(reader.formatStableValues()).containsExactly("[10]", "[10]", "[10]", "[10]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {COUNTS, THROTTLED_COUNTS})
+    void successorDoesNotOmitAWindowThatBeganBeforeTheStartOfItsPredecessor(String select) {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        RecordReader reader = script.createQuery("q", "replicas = 2", COUNTS);
+        for (int second = 0; second < 40; second++) {
+            script.sendSecond(1, second);
+            script.world.runFor(SECOND);
+            if (second == 13) {
+                script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:13Z') AS"
+                        + " SELECT CAST(1 AS BIGINT) AS row_count FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))");
+            } else if (second == 15) {
+                script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select);
+            }
+        }
+
+        script.waitUntilStable(reader, 40);
+        long boundary = script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart();
+        assertThat(boundary).isLessThan(30 * SECOND);
+        assertThat(reader.getStableRows()).filteredOn(row -> row.time() >= boundary)
+                .map(row -> row.values().toString())
+                .containsOnly("[10]")
+                .hasSize(4 - (int) (boundary / (10 * SECOND)));
     }
 }

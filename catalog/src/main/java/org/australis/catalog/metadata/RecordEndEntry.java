@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param end the end of the version's record
  * @param maxEnd the time up to which output may have been delivered. It is after {@code end} if the version failed in its drain.
  * @param streamCounts how many streams the table of each scan had then. Later ones can have rows before {@code end}, which the record lacks.
- * @param endsAtFailure whether the version had failed at {@code maxEnd} before it was dropped
+ * @param endsAtFailure whether the version had failed at {@code maxEnd} before it was dropped or, if it is a repair, has failed at all
  */
 public record RecordEndEntry(long end, long maxEnd, List<Integer> streamCounts, boolean endsAtFailure) {
     public static final CatalogKind<RecordEndEntry> KIND = new CatalogKind<>("record_end", RecordEndEntry.class);

@@ -66,7 +66,7 @@ final class PlacementFixture {
                         List.of()))
                 .toList();
         return new QueryPlan(
-                SCHEMA, List.of(new QueryPlan.Scan("t", streamPredicate, root, 0, List.of())), stages, List.of(), 0);
+                SCHEMA, List.of(new QueryPlan.Scan("t", streamPredicate, root, 0, List.of())), stages, List.of(), 0, 0);
     }
 
     /** Returns options for two replicas in regions that the placer chooses. */

@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param referenceTables the reference tables that any fragment reads
  * @param startLookback how far before the query's start input can affect the result, versions apart. It is finite, because a session
  *     that began before the start is omitted.
+ * @param startDuration how long after the query's start the result can differ from that of an earlier start. A session or a partition that
+ *     spans the start can differ for longer. Only the choice of a new version's boundary needs it, and earlier releases stored none.
  */
 public record QueryPlan(
-        Schema schema, List<Scan> scans, List<Stage> stages, List<String> referenceTables, long startLookback) {
+        Schema schema, List<Scan> scans, List<Stage> stages, List<String> referenceTables, long startLookback, long startDuration) {
     /**
      * Returns the time at which a step's input and output begin. A consumer that begins earlier gets no rows from it until
      * then. Only the output from {@code queryStart} on is the result.

@@ -54,9 +54,9 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement, long boun
         if (plans.isEmpty()) {
             return requireStatement("its SQL is now refused (" + refusal + ")");
         }
-        JsonNode storedTree = Json.MAPPER.valueToTree(query.plan());
+        JsonNode storedTree = convertToTree(query.plan());
         boolean ignoresStreams = hasEndedStage || hasEndedScan(query);
-        if (!ignoresStreams && plans.stream().anyMatch(plan -> storedTree.equals(Json.MAPPER.valueToTree(plan)))) {
+        if (!ignoresStreams && plans.stream().anyMatch(plan -> storedTree.equals(convertToTree(plan)))) {
             return new PlanComparison("", null, 0);
         }
         boolean readsView = QueryPlanner.validateView(select, catalog).dependencies().stream()
@@ -140,8 +140,14 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement, long boun
         return Stream.concat(parameters, node.inputs().stream().flatMap(PlanComparison::streamTimeParameters));
     }
 
+    /** Omits what earlier releases did not store, and does not affect the output. */
+    private static JsonNode convertToTree(QueryPlan plan) {
+ObjectNode tree = Json.MAPPER.valueToTree(plan);
+return tree.without("start_duration");
+}
+
     private static JsonNode removeFunctionVersions(QueryPlan plan) {
-        JsonNode tree = Json.MAPPER.valueToTree(plan);
+        JsonNode tree = convertToTree(plan);
         removeFunctionVersions(tree);
         return tree;
     }

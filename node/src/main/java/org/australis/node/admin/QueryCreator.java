@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.catalog.metadata.VersionSpan;
 import java.util.List;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
@@ -47,21 +48,24 @@ final class QueryCreator {
                                             + "' is still kept; run DROP QUERY " + name + " PURGE first"
                                     : "a query named '" + name + "' already exists");
         }
-        QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
+        if (statement.options().boundary() != Timestamps.BEGINNING) {
+ throw statement.position().createError(Code.CONFLICT, "option boundary is given, but there is no query to replace under the name '" + name + "'");
+}
+QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
         statement.position().locateErrors(() -> {
             draft.putEntry(QueryEntry.KIND, name, query);
             draft.markPlanCurrent(query);
             List<KeyTolerance> tolerances =
                     statement.options().resolveKeyTolerances(query.plan().schema());
             if (!tolerances.isEmpty()) {
-                draft.putEntry(QueryIdentityEntry.KIND, name, new QueryIdentityEntry(query.id(), tolerances));
+                draft.putEntry(QueryIdentityEntry.KIND, name, new QueryIdentityEntry(query.id(), tolerances, query.start()));
             }
             return query;
         });
         return "created query " + name + " with start " + Timestamps.format(query.start());
     }
 
-    /** Plans the successor of {@code oldVersion}. Its start is the earliest that the input and the statement allow. */
+    /** Plans the successor of {@code oldVersion}. Its start is the earliest that the input and the statement allow, and its span begins at the option boundary. */
     QueryEntry planReplacement(Statement.CreateQuery statement, QueryEntry oldVersion) {
         StartOption start = statement.options().start();
         QueryEntry query = planQuery(
@@ -74,9 +78,7 @@ final class QueryCreator {
                             .options()
                             .resolveKeyTolerances(query.plan().schema()))) {
                 throw AustralisException.invalid("query " + oldVersion.name()
-                        + " has other WITHIN tolerances in its key; its replacement needs the same option key");
-            }
-            return query;
+                        + " has other WITHIN tolerances in its key; its replacement needs the same option key"); } return query.withSpan(new VersionSpan("", Timestamps.BEGINNING, statement.options().boundary(), Timestamps.END, false));
         });
     }
 

@@ -130,7 +130,7 @@ public final class QueryRecoverer {
         draft.putCompanionEntry(
                 RecordEndEntry.KIND,
                 RecordEndEntry.formatName(version),
-                RecordEndEntry.create(draft.getSnapshot(), version, end));
+                RecordEndEntry.create(draft.getSnapshot(), version, end).withEndAtFailure(version.isRepair()));
     }
 
     /** Returns a candidate for {@link VersionPlanner#putVersions} with the plan and placement of {@code version}. */

@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.catalog.metadata.QueryIdentityEntry;
 import java.util.function.ToLongFunction;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +69,7 @@ final class QueryReplacer {
                 .thenApply(boundary -> {
                     // The old version runs again up to the boundary, which makes its record durable.
                     draft.deleteFailures(oldVersion);
-                    return "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
+                    return boundary == Timestamps.END ? "continued the failed versions of query " + oldVersion.name() + "; its latest version is unchanged, since its input is at the end" : "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
                 });
     }
 
@@ -77,19 +78,19 @@ final class QueryReplacer {
         QueryEntry successor = hasFailed(draft.getSnapshot(), latest) && !(statement.options().start() instanceof StartOption.At)
                 ? planned.withStart(startAfterFailure) : planned;
         return planContinuations(statement, latest, planned, startAfterFailure, draft)
-                .thenCompose(continuations -> replaceLatestVersion(statement, latest, successor, draft)
+                .thenCompose(continuations -> replaceLatestVersion(statement, latest, successor, !continuations.isEmpty(), draft)
                         .thenApply(boundary -> {
                             continuations.forEach(continuation -> putContinuation(draft, continuation));
                             return boundary;
                         }));
     }
 
-    private CompletableFuture<Long> replaceLatestVersion(
-            Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, CatalogDraft draft) {
+    /** Returns the boundary, or {@code Timestamps.END} if only a continuation is left to compute. */
+private CompletableFuture<Long> replaceLatestVersion( Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, boolean hasContinuation, CatalogDraft draft) {
         return Futures.prefixError(
                 findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
                     requireNoGap(statement, draft, oldVersion, candidate, recordEnd);
-                    return putVersions(draft, oldVersion, candidate, recordEnd);
+                    return putVersions(draft, oldVersion, candidate, recordEnd, hasContinuation);
                 }),
                 statement.position().toString());
     }
@@ -100,7 +101,7 @@ final class QueryReplacer {
         QueryEntry failed = draft.getSnapshot().get(QueryEntry.KIND, continuation.failedName());
         QueryEntry candidate = continuation.candidate();
         boolean isPostponed = continuation.requestedBoundary() >= failed.span().to()
-                && VersionPlanner.computeEarliestBoundary(version, candidate.plan(), candidate.start())
+                && VersionPlanner.computeEarliestBoundary(draft.getSnapshot(), version, candidate)
                         < failed.span().to();
         if (!failed.dropped() && !isPostponed) {
             VersionPlanner.putContinuation(draft, version, failed, candidate, continuation.recordEnd());
@@ -140,7 +141,7 @@ long earliestStart, CatalogDraft draft) {
             }
             requireNoGap(statement, draft, failed, extended, recordEnd);
                     long requestedBoundary = statement.options().start() instanceof StartOption.At
-                            ? VersionPlanner.computeEarliestBoundary(version, candidate.plan(), candidate.start())
+                            ? VersionPlanner.computeEarliestBoundary(draft.getSnapshot(), version, candidate)
                             : Timestamps.BEGINNING;
                     return Optional.of(
                             new Continuation(version.name(), failed.name(), extended, recordEnd, requestedBoundary));
@@ -200,7 +201,7 @@ long earliestStart, CatalogDraft draft) {
     private CompletableFuture<Long> reserveStartAfterFailure(CatalogDraft draft, QueryEntry latest, QueryEntry candidate) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         long start = resolveEarliestStart(draft, candidate.plan());
-        return latest.listProducers(snapshot).stream().anyMatch(producer -> start > producer.start() && hasFailed(snapshot, producer))
+        return start > QueryIdentityEntry.resolveStart(snapshot, latest) && latest.listProducers(snapshot).stream().anyMatch(producer -> hasFailed(snapshot, producer))
                 ? expiredInput.reserveEarliestStart(draft, candidate).thenApply(reservedStart -> Math.min(start, reservedStart))
                 : CompletableFuture.completedFuture(start);
     }
@@ -217,7 +218,7 @@ long earliestStart, CatalogDraft draft) {
     private static void requireNoGap(
             Statement.CreateQuery statement,
             CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long recordEnd) { FailureEntry failure = QueryFailures.read(draft.getSnapshot(), oldVersion).findQueryFailure();
-        long boundary = VersionPlanner.computeEarliestBoundary(oldVersion, candidate.plan(), candidate.start());
+        long boundary = VersionPlanner.computeEarliestBoundary(draft.getSnapshot(), oldVersion, candidate);
         if (boundary > recordEnd
                 && failure != null
                 && failure.cause() == FailureEntry.Cause.ERROR
@@ -236,7 +237,7 @@ long earliestStart, CatalogDraft draft) {
             CatalogDraft draft,
             QueryEntry oldVersion,
             QueryEntry candidate,
-            long recordEnd) { CatalogSnapshot snapshot = draft.getSnapshot();
+            long recordEnd, boolean hasContinuation) { CatalogSnapshot snapshot = draft.getSnapshot();
         List<QueryEntry> fencedVersions = oldVersion.listVersions(snapshot).stream()
                 .filter(version -> version.id() == oldVersion.id() || !version.dropped())
                 .toList();
@@ -245,7 +246,7 @@ long earliestStart, CatalogDraft draft) {
             return endpoint.scheduler()
                     .offload(() -> VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd));
         }
-        return editAtFence(draft, fencedVersions, fence -> putVersionsAfterCancellation(draft, oldVersion, candidate, fence, recordEnd, mayCancel));
+        return editAtFence(draft, fencedVersions, fence -> putVersionsAfterCancellation(draft, oldVersion, candidate, fence, recordEnd, mayCancel, hasContinuation));
     }
 
     /** Fences the tables of {@code fencedVersions}, and resolves the fence in {@code draft}. {@code editor} returns the boundary. */
@@ -265,20 +266,25 @@ long earliestStart, CatalogDraft draft) {
             QueryEntry candidate,
             QueryFence fence,
             long recordEnd,
-            boolean cancelsScheduledVersions) {
+            boolean cancelsScheduledVersions, boolean hasContinuation) {
         QueryEntry predecessor = cancelsScheduledVersions
                 ? ScheduledVersions.cancelVersions(draft, oldVersion, candidate, fence)
                 : oldVersion;
         long knownEnd = predecessor.dropped() ? predecessor.computeRecordStart() : recordEnd;
-        return knownEnd != Timestamps.END
-                ? VersionPlanner.putVersions(draft, predecessor, candidate, knownEnd)
-                : putVersionsAtFence(draft, oldVersion, candidate, fence, 0);
-    }
+if (knownEnd != Timestamps.END) {
+ return VersionPlanner.putVersions(draft, predecessor, candidate, knownEnd);
+}
+return hasContinuation && hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence) ? Timestamps.END : putVersionsAtFence(draft, oldVersion, candidate, fence, 0);
+}
+
+private static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
+ return !QueryFence.hasEmptyScan(snapshot, version) && !fence.limitsQuery(snapshot, version);
+}
 
     private static long putVersionsAtFence(
             CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence, long boundaryDelayNanos) {
         boolean hasEmptyScan = QueryFence.hasEmptyScan(draft.getSnapshot(), oldVersion);
-        if (!hasEmptyScan && !fence.limitsQuery(draft.getSnapshot(), oldVersion)) {
+        if (hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence)) {
             throw createRefusal(oldVersion, "all of its streams are closed, so its record has ended");
         }
         long recordStart = oldVersion.computeRecordStart();

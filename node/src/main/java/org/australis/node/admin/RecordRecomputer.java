@@ -39,7 +39,12 @@ public final class RecordRecomputer implements LostRecordHandler {
 
     @Override
     public boolean requestRepair(QueryEntry version, Span lostSpan) {
-        Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, lostSpan);
+        if (isLostRepair(catalog.getSnapshot(), version, lostSpan)) {
+ // The replicas of the record then request another one.
+ deleteRepair(version);
+ return true;
+}
+Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, lostSpan);
         if (span != null) {
             tryCommit(version, draft -> putRepair(draft, version, lostSpan));
         }
@@ -52,7 +57,14 @@ public final class RecordRecomputer implements LostRecordHandler {
         tryCommit(repair, draft -> VersionEntries.deleteVersion(draft.getSnapshot(), repair, draft::deleteEntry));
     }
 
-    private void tryCommit(QueryEntry entry, Consumer<CatalogDraft> editor) {
+    /** Returns whether {@code entry} is a recomputation that had finished, and whose result overlaps {@code lostSpan}. */
+private static boolean isLostRepair(CatalogSnapshot snapshot, QueryEntry entry, Span lostSpan) {
+ RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, entry);
+ return entry.isRepair() && !entry.continuesFailedVersion() && recordEnd != null && !recordEnd.endsAtFailure()
+   && lostSpan.from() < entry.span().to() && lostSpan.to() > entry.span().from();
+}
+
+private void tryCommit(QueryEntry entry, Consumer<CatalogDraft> editor) {
         if (isCommitting) {
             return;
         }
@@ -122,7 +134,7 @@ public final class RecordRecomputer implements LostRecordHandler {
         }
         long from = Math.max(
                 Math.max(lostSpan.from(), version.computeRecordStart()),
-                VersionPlanner.computeEarliestBoundary(version, version.plan(), earliestStart));
+                VersionPlanner.computeEarliestBoundary(version.start(), version.plan(), earliestStart));
         long to = Math.min(lostSpan.to(), version.span().to());
         if (from >= to) {
             return null;

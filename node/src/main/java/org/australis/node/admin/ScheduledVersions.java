@@ -28,7 +28,7 @@ final class ScheduledVersions {
             }
             long boundary = Math.max(
                     Math.max(current.computeRecordStart(), fence.computeBoundary(snapshot, current)),
-                    VersionPlanner.computeEarliestBoundary(current, candidate.plan(), candidate.start()));
+                    VersionPlanner.computeEarliestBoundary(snapshot, current, candidate));
             if (boundary < current.span().to()
                     && successors.stream().allMatch(version -> hasNoOutput(snapshot, version, fence))) {
                 return putBoundary(draft, current, successors, boundary);

@@ -55,8 +55,7 @@ final class SchemaStatements {
             if (statements.getFirst() instanceof Statement.CreateQuery query && query.orReplace()) {
                 QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, query.name());
                 if (existing != null && !existing.dropped()) {
-                    return probe.thenCompose(
-                                    unreachableNodes -> replacer.replaceQuery(query, existing, draft, unreachableNodes))
+                    return replaceQuery(query, existing, draft, probe)
                             .thenApply(message -> new Outcome(List.of(StatementResults.createMessage(message)), null));
                 }
             }
@@ -66,7 +65,13 @@ final class SchemaStatements {
         });
     }
 
-    private Outcome applyStatements(
+    private CompletableFuture<String> replaceQuery(Statement.CreateQuery statement, QueryEntry latest, CatalogDraft draft, CompletableFuture<Set<String>> probe) {
+ return SkippedFailures.fetchVersions(streams, draft.getSnapshot(), latest, statement.options().start())
+   .thenCompose(skipped -> probe.thenCompose(unreachableNodes -> replacer.replaceQuery(statement, latest, draft, unreachableNodes))
+     .thenApply(message -> { skipped.putDrains(draft); return message; }));
+}
+
+private Outcome applyStatements(
             List<Statement> statements, CatalogDraft draft, InputTimes inputTimes, Set<String> unreachableNodes) {
         SchemaEditor editor =
                 new SchemaEditor(draft, endpoint.environment().clock().wallNanos());

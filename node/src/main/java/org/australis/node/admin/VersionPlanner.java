@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.catalog.CatalogSnapshot;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.DisplacementEntry;
@@ -13,7 +14,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
-import org.australis.engine.plan.StartEffects;
+
 
 /** Chooses where a query's new version takes over, and how far back it reads so that no window is cut at the boundary. */
 final class VersionPlanner {
@@ -22,14 +23,18 @@ final class VersionPlanner {
     /**
      * Ends {@code oldVersion} in the draft, and continues it with the plan and placement of {@code candidate}.
      *
-     * @param candidate its start is the earliest that the retained input and the statement allow
+     * @param candidate its start is the earliest that the retained input and the statement allow, and its span begins at the requested boundary, if any
      * @param minBoundary the old version has no stable output after it, or the new version has the same
      * @return the boundary
      */
     static long putVersions(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long minBoundary) {
         QueryPlan plan = candidate.plan();
-        long boundary = Math.max(minBoundary, computeEarliestBoundary(oldVersion, plan, candidate.start()));
-        long start = computeStart(oldVersion, candidate);
+        long boundary = Math.max(minBoundary, computeEarliestBoundary(draft.getSnapshot(), oldVersion, candidate));
+long requestedBoundary = candidate.span().from();
+if (requestedBoundary != Timestamps.BEGINNING && requestedBoundary != boundary) {
+ throw new AustralisException(AustralisException.Code.CONFLICT, "query " + oldVersion.name() + " cannot be replaced at " + Timestamps.format(requestedBoundary) + "; the earliest boundary is " + Timestamps.format(boundary));
+}
+long start = computeStart(draft.getSnapshot(), oldVersion, candidate);
         long inputFrom = computeInputFrom(plan, boundary);
         draft.putEntry(
                 QueryIdentityEntry.KIND,
@@ -82,7 +87,7 @@ final class VersionPlanner {
                 RecordEndEntry.KIND,
                 RecordEndEntry.formatName(ended),
                 RecordEndEntry.create(draft.getSnapshot(), ended, Timestamps.END));
-        long from = Math.max(recordEnd, computeEarliestBoundary(version, plan, candidate.start()));
+        long from = Math.max(recordEnd, computeEarliestBoundary(draft.getSnapshot(), version, candidate));
         if (from >= span.to()) {
             return;
         }
@@ -93,7 +98,7 @@ final class VersionPlanner {
                 candidate.sql(),
                 plan,
                 candidate.keyColumns(),
-                computeStart(version, candidate),
+                computeStart(draft.getSnapshot(), version, candidate),
                 candidate.maxDelayNanos(),
                 Timestamps.END,
                 false,
@@ -103,20 +108,31 @@ final class VersionPlanner {
         draft.putCompanionEntry(QueryEntry.KIND, continuation.name(), continuation);
     }
 
-    private static long computeStart(QueryEntry oldVersion, QueryEntry candidate) {
+    private static long computeStart(CatalogSnapshot snapshot, QueryEntry oldVersion, QueryEntry candidate) {
         return hasUnboundedLookback(candidate.plan())
                 ? Math.max(oldVersion.start(), candidate.start())
-                : oldVersion.start();
+                : resolveQueryStart(snapshot, oldVersion, candidate);
     }
 
-    /** Returns the earliest time at which {@code plan} can take over if its input allows {@code earliestStart}. */
-    static long computeEarliestBoundary(QueryEntry oldVersion, QueryPlan plan, long earliestStart) {
-        if (earliestStart <= oldVersion.start()) {
-            return oldVersion.start();
+    /** Returns the time before which the successor's windows may be omitted. A recomputation must repeat the output of {@code oldVersion}. */
+    private static long resolveQueryStart(CatalogSnapshot snapshot, QueryEntry oldVersion, QueryEntry candidate) {
+        return candidate.span().isRecomputed() ? oldVersion.start() : QueryIdentityEntry.resolveStart(snapshot, oldVersion);
+    }
+
+    /** Returns the earliest time at which {@code candidate} can take over. Its start is the earliest that its input allows. */
+    static long computeEarliestBoundary(CatalogSnapshot snapshot, QueryEntry oldVersion, QueryEntry candidate) {
+        long earliestStart = Math.max(candidate.start(), computeStart(snapshot, oldVersion, candidate));
+return Math.max(candidate.span().from(), computeEarliestBoundary(resolveQueryStart(snapshot, oldVersion, candidate), candidate.plan(), earliestStart));
+    }
+
+    /** Returns the earliest time from which {@code plan} has every window after {@code queryStart}, if its input allows {@code earliestStart}. */
+    static long computeEarliestBoundary(long queryStart, QueryPlan plan, long earliestStart) {
+        if (earliestStart <= queryStart) {
+            return queryStart;
         }
         if (hasUnboundedLookback(plan)) {
             // The new version starts at earliestStart, and so omits the windows that begin before it.
-            return Timestamps.add(earliestStart, StartEffects.computeDuration(plan));
+            return Timestamps.add(earliestStart, plan.startDuration());
         }
         // The old version continues until every open window lies within the input that the new one can read.
         return Math.max(

@@ -61,6 +61,16 @@ class OutdatedPlanTest {
     }
 
     @Test
+    void planThatLacksOnlyItsStartDurationIsKept() {
+ QueryEntry expected = createFormerQuery("AS SELECT window_start FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '5' SECOND))", ",\"start_duration\":5000000000", "");
+
+        restartNodes();
+
+        assertThat(getQuery().plan()).isNotEqualTo(expected.plan());
+        assertThat(getPlanProblem()).isEmpty();
+    }
+
+    @Test
     void queryDoesNotAdoptALaterDefinitionOfItsView() {
         cluster.executeSql("CREATE QUERY q AS " + SELECT_CELL + "bright; DROP VIEW bright;"
                 + "CREATE VIEW bright AS SELECT * FROM events WHERE snr > 6");

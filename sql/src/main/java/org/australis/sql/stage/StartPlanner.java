@@ -1,5 +1,6 @@
 package org.australis.sql.stage;
 
+import org.australis.engine.plan.TimeColumn;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,34 @@ final class StartPlanner {
     /** Returns {@link QueryPlan#startLookback}. */
     long computeStartLookback() {
         return computeInputLookback(root, 0);
+    }
+
+    /** Returns {@link QueryPlan#startDuration}. */
+    long computeStartDuration() {
+        return computeStartDuration(root);
+    }
+
+    private long computeStartDuration(PlanNode node) {
+        long inputDuration = node.inputs().stream().mapToLong(this::computeStartDuration).max().orElse(0);
+        return switch (node) {
+            case PlanNode.WindowAssign window ->
+                Math.max(inputDuration, window.size() + times.getTimes(window.input()).getMaxOffset(window.timeColumn()));
+            case PlanNode.WindowAggregate window ->
+                extendDuration(inputDuration, node, new TimeColumn(window.timeColumn(), window.delay()), window.size() + 1);
+            case PlanNode.SessionAssign session -> extendDuration(inputDuration, node, session.time(), session.gap());
+            case PlanNode.ClusterAssign cluster -> extendDuration(inputDuration, node, cluster.time(), cluster.maxDuration());
+            case PlanNode.Throttle throttle -> extendDuration(inputDuration, node, throttle.time(), throttle.holdOff());
+            case PlanNode.OrderedOver over -> extendDuration(inputDuration, node, over.time(), 0);
+            case PlanNode.TemporalJoin join ->
+                extendDuration(inputDuration, node, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()), 0);
+            default -> Timestamps.add(inputDuration, times.computeLookback(node));
+        };
+    }
+
+    /** An input row can differ if it is within {@code inputDuration} or its {@code time} is before the start. It affects the next {@code range} of that column. */
+    private long extendDuration(long inputDuration, PlanNode node, TimeColumn time, long range) {
+        long columnDuration = computeColumnLookback(node.inputs().getFirst(), time.index(), inputDuration);
+        return Timestamps.add(columnDuration, range + time.maxOffset());
     }
 
     /** Returns how far before the start the tables are needed, if the output of {@code node} is needed that far before. */

@@ -138,6 +138,12 @@ final class OptionList {
                 : getDuration(name, Timestamps.END, Timestamps.END);
     }
 
+    /** Returns {@code Timestamps.BEGINNING} if the option is absent. */
+    long getTimestamp(String name) {
+        Token value = values.get(name);
+        return value == null ? Timestamps.BEGINNING : value.position().locateErrors(() -> TimestampParser.parseTimestamp(value.text()));
+    }
+
     StartOption getStart() {
         Token value = values.get("start");
         if (value == null || value.getLowerCaseText().equals("latest")) {

@@ -15,6 +15,7 @@ import org.australis.sql.syntax.Position;
  * The options of CREATE QUERY, with the defaults applied.
  *
  * @param regions the regions that each get a whole chain, or empty if the cluster chooses
+ * @param boundary the exact boundary of a replacement, or {@code Timestamps.BEGINNING} if the statement chooses it
  * @param keyTerms the text of each {@link KeyTerm}; empty for all columns
  * @param retentionNanos {@code Timestamps.END} if unlimited
  * @param keyPosition the position of the {@code key} option's value
@@ -24,7 +25,7 @@ public record QueryOptions(
         int replicaCount,
         List<String> regions,
         PlannerOptions plannerOptions,
-        StartOption start,
+        StartOption start, long boundary,
         List<String> keyTerms,
         long retentionNanos,
         Position keyPosition) {
