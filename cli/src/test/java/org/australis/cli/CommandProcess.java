@@ -34,9 +34,9 @@ final class CommandProcess implements AutoCloseable {
     static List<String> createCommand(List<String> jvmOptions, Class<?> mainClass, Object... arguments) {
         List<String> command =
                 new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
+        command.add("-Xmx2g");
         command.addAll(jvmOptions);
         command.addAll(List.of(
-                "-Xmx2g",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,34 @@ class RunCommandTest {
 
     @TempDir
     Path directory;
+
+    /** The windows of one step of input would take 150 MB together, and the quota is a quarter of the heap. */
+    @Test
+    void sparseInputHoldsOnlyTheWindowsThatFitTheQuota() throws Exception {
+        Path script = writeFile("script.sql", TABLE + """
+                CREATE QUERY q AS SELECT n FROM TABLE(HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '30' SECOND))
+                QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY n) = 1 AND n % 1000 = 0
+                """);
+        Path input = writeFile(
+                "t.csv",
+                IntStream.range(0, 4000)
+                        .mapToObj(n -> Instant.ofEpochSecond(40L * n) + "," + n + "\n")
+                        .collect(Collectors.joining("", "ts,n\n", "")));
+
+        try (CommandProcess process = new CommandProcess(
+                directory,
+                List.of("-XX:+UseSerialGC", "-Xmx256m"),
+                Main.class,
+                "run",
+                "-f",
+                script,
+                "--input",
+                "t=" + input)) {
+            int status = process.waitForExit();
+            assertThat(process.readOutput()).contains("q: 120 rows");
+            assertThat(status).isZero();
+        }
+    }
 
     @Test
     void mergesFilesOfAnyOrderAndFormatAndCountsExpressionErrors() throws IOException {

@@ -1,6 +1,7 @@
 package org.australis.engine;
 
 import java.math.BigInteger;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.PlanNode;
@@ -10,8 +11,10 @@ import org.australis.engine.plan.TimeColumn;
  * Bounds the state that the input of a step adds before the step's boundary releases any.
  *
  * @param tablePeriod the shortest event time between two tables of an operator that has one per pane or time, or {@code Timestamps.END}
+ * @param operatorCount the operators with state, each of which may hold the same input
+ * @param columnCount the columns of those operators, with one for the result time of each
  */
-record StateGrowth(long tablePeriod) {
+record StateGrowth(long tablePeriod, int operatorCount, int columnCount) {
     private static final int BYTES_PER_INPUT_BYTE = 8;
 
     /** Each row may be a new group, although a few tables would hold few. */
@@ -20,14 +23,38 @@ record StateGrowth(long tablePeriod) {
     private static final int TABLE_BYTES_PER_COLUMN = 512;
 
     static StateGrowth analyzePlan(PlanNode root) {
-        return new StateGrowth(findTablePeriod(root));
+        int[] columnCounts = streamColumnCounts(root).toArray();
+        return new StateGrowth(
+                findTablePeriod(root),
+                Math.max(1, columnCounts.length),
+                IntStream.of(columnCounts).sum());
+    }
+
+    private static IntStream streamColumnCounts(PlanNode node) {
+        IntStream inputCounts = node.inputs().stream().flatMapToInt(StateGrowth::streamColumnCounts);
+        return switch (node) {
+            case PlanNode.Input _,
+                    PlanNode.Calc _,
+                    PlanNode.Union _,
+                    PlanNode.ReferenceJoin _,
+                    PlanNode.WindowAssign _ -> inputCounts;
+            default ->
+                IntStream.concat(
+                        inputCounts,
+                        IntStream.of(1
+                                + Math.max(
+                                        node.schema().size(),
+                                        node.inputs().getFirst().schema().size())));
+        };
     }
 
     /** Returns the growth by {@code rows}, whose times are in {@code [from, limit)}. */
     long estimateMaxBytes(Batch rows, long from, long limit) {
         long tableCount = (long) Math.min(rows.rowCount(), ((double) limit - from) / tablePeriod + 1);
-        return rows.estimateBytes() * (tableCount > 2 ? BYTES_PER_INPUT_BYTE_IN_MANY_TABLES : BYTES_PER_INPUT_BYTE)
-                + tableCount * (rows.columns().length + 1) * TABLE_BYTES_PER_COLUMN;
+        return operatorCount
+                        * rows.estimateBytes()
+                        * (tableCount > 2 ? BYTES_PER_INPUT_BYTE_IN_MANY_TABLES : BYTES_PER_INPUT_BYTE)
+                + tableCount * Math.max(columnCount, rows.columns().length + 1) * TABLE_BYTES_PER_COLUMN;
     }
 
     static long findTablePeriod(PlanNode node) {

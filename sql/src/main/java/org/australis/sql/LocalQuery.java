@@ -50,8 +50,7 @@ public final class LocalQuery {
 
         for (int index = 0; index < scans.size(); index++) {
             if (plan.scans().get(index).table().equals(table)) {
-                long from = scanStarts[index];
-                scans.get(index).accept(0, from == Timestamps.BEGINNING ? batch : batch.slice(from, Timestamps.END));
+                scans.get(index).accept(0, selectScanInput(index, batch));
             }
         }
     }
@@ -66,7 +65,19 @@ public final class LocalQuery {
 
     /** Like {@link #advance}, with the rows in any order, as the last stage of a cluster emits them. */
     public Batch advanceUnordered(long boundary) {
-        Batch rows = advanceStage(plan.stages().size() - 1, boundary);
+        return selectOutput(advanceStage(plan.stages().size() - 1, boundary));
+    }
+
+    List<Pipeline> listPipelines(QueryPlan.StageInput step) {
+        return step.scan() ? List.of(scans.get(step.index())) : partitionsByStage.get(step.index());
+    }
+
+    Batch selectScanInput(int scanIndex, Batch rows) {
+        long from = scanStarts[scanIndex];
+        return from == Timestamps.BEGINNING ? rows : rows.slice(from, Timestamps.END);
+    }
+
+    Batch selectOutput(Batch rows) {
         return start == Timestamps.BEGINNING ? rows : rows.slice(start, Timestamps.END);
     }
 

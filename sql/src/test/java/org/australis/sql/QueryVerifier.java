@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
@@ -84,6 +85,7 @@ final class QueryVerifier implements AutoCloseable {
                             .as("%s", description)
                             .isEqualTo(expected);
                 }
+                digests.add(RowHash.computeDigest(runInChunks(plan)));
                 Batch resultFromStart = runFromStart(plan, start);
                 if (startDigests.add(RowHash.computeDigest(resultFromStart))) {
                     verifyStart(plan, result, resultFromStart, start, description);
@@ -157,6 +159,22 @@ if (Stream.of("TUMBLE", "HOP", "CUMULATE").noneMatch(description::contains)) {
                 new LocalQuery(plan, new PipelineOptions(start, options.referenceTables(), MEMORY_QUOTA_BYTES));
         rowsByTable.forEach(query::accept);
         return query.advance(Timestamps.END);
+    }
+
+    /** Uses nearly the least quota that suffices, so that steps are divided. */
+    private Batch runInChunks(QueryPlan plan) {
+        for (long quotaBytes = 32 << 10; ; quotaBytes *= 8) {
+            try {
+                List<Batch> outputs = new ArrayList<>();
+                new ChunkedQuery(plan, new PipelineOptions(Timestamps.BEGINNING, options.referenceTables(), quotaBytes))
+                        .runToBoundary(rowsByTable, Timestamps.END, outputs::add);
+                return Batch.concatenate(outputs);
+            } catch (AustralisException exception) {
+                if (exception.code() != AustralisException.Code.LIMIT_EXCEEDED || quotaBytes >= MEMORY_QUOTA_BYTES) {
+                    throw exception;
+                }
+            }
+        }
     }
 
     private static void verifyStructure(QueryPlan plan) {

@@ -146,6 +146,16 @@ class WideDecimalTest {
         assertThat(ExpressionTest.evaluateText(text)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ROUND(CAST(0.997 AS DECIMAL(18, 18)), 2)            | 1.000000000000000000
+            ROUND(CAST(-999999999.9996 AS DECIMAL(18, 9)), 3)   | -1000000000.000000000
+            TRUNCATE(CAST(999999999.9996 AS DECIMAL(18, 9)), 3) | 999999999.999000000
+            """)
+    void roundingCarriesIntoANineteenthDigit(String expression, String expected) {
+        assertThat(ExpressionTest.evaluateText(expression)).isEqualTo(expected);
+    }
+
     @Test
     void meanAndArrayReadWideValues() {
         QueryPlan plan = QueryPlanner.plan(

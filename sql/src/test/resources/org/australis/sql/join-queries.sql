@@ -51,3 +51,9 @@ SELECT a.ts, v.x, w.x FROM r, a
 JOIN c FOR SYSTEM_TIME AS OF a.ts AS v ON v.k = a.k AND v.band = 0
 JOIN c FOR SYSTEM_TIME AS OF a.ts + INTERVAL '1' SECOND AS w ON w.k = v.k AND w.band = 0
 WHERE r.k = a.site;
+
+CREATE QUERY comma_before_right_join AS
+SELECT r.tag, a.x, b.x FROM r, a RIGHT JOIN b ON a.ts = b.ts AND a.k = b.k WHERE r.k = b.k;
+
+CREATE QUERY comma_before_inner_and_full_join AS
+SELECT r.tag, n.tag, a.x, b.x FROM r, a JOIN n ON n.k = a.k FULL JOIN b ON a.ts = b.ts AND a.k = b.k WHERE r.k = COALESCE(a.k, b.k);

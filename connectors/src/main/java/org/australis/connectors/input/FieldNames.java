@@ -23,6 +23,7 @@ final class FieldNames {
     /** The name of a field that is not read. */
     static final String SKIPPED = "_";
 
+    private static final Pattern SPACE = Pattern.compile("\\h");
     private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\h_-]+");
 
     private final List<String> names;
@@ -41,12 +42,13 @@ final class FieldNames {
 
     /** Returns the empty string for a field that has no name or is skipped. */
     static String normalizeName(String name) {
-        return String.join(
-                "_",
-                WORD_SEPARATORS
-                        .splitAsStream(name.toLowerCase(Locale.ROOT))
-                        .filter(word -> !word.isEmpty())
-                        .toList());
+        String strippedName =
+                SPACE.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(" ").strip();
+        return WORD_SEPARATORS.matcher(strippedName).matches()
+                ? ""
+                : WORD_SEPARATORS
+                        .matcher(strippedName)
+                        .replaceAll(match -> match.group().replace("_", "").isEmpty() ? match.group() : "_");
     }
 
     int size() {

@@ -23,7 +23,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
-import org.australis.sql.LocalQuery;
+import org.australis.sql.ChunkedQuery;
 
 /** Reads the whole input, then feeds it to every query in time order. The queries run in parallel. */
 public final class FileRun {
@@ -141,24 +141,24 @@ public final class FileRun {
 
     private static final class RunningQuery {
         private final String name;
-        private final LocalQuery query;
+        private final ChunkedQuery query;
         private final Consumer<Batch> output;
         private long rowCount;
 
         RunningQuery(LocalScript.Query definition, Map<String, Batch> referenceTables, Consumer<Batch> output) {
             long memoryQuotaBytes = Runtime.getRuntime().maxMemory() / 4;
             name = definition.name();
-            query = new LocalQuery(
+            query = new ChunkedQuery(
                     definition.plan(), new PipelineOptions(definition.start(), referenceTables, memoryQuotaBytes));
             this.output = output;
         }
 
         void runStep(Map<String, Batch> rowsByTable, long boundary) {
             try {
-                rowsByTable.forEach(query::accept);
-                Batch rows = query.advance(boundary);
-                rowCount += rows.rowCount();
-                output.accept(rows);
+                query.runToBoundary(rowsByTable, boundary, rows -> {
+                    rowCount += rows.rowCount();
+                    output.accept(rows);
+                });
             } catch (AustralisException exception) {
                 throw new AustralisException(
                         exception.code(), "query '" + name + "': " + exception.getMessage(), exception);

@@ -55,6 +55,14 @@ class DelimitedInputTest {
     }
 
     @Test
+    void underscoresArePartOfAFieldName() throws Exception {
+        assertThat(TextInputs.readText(TABLE, Map.of(), "ts,_dm,dm,snr,snr_\n2027-01-01,1,400,9.5,2\n"))
+                .containsExactly(ROW);
+        assertThatThrownBy(() -> TextInputs.readText(TABLE, Map.of(), "ts,_dm,snr\n2027-01-01,1,9.5\n"))
+                .hasMessageContaining("has no field for column 'dm'");
+    }
+
+    @Test
     void headerThatContradictsTheColumnsOptionStopsTheInput() {
         assertThatThrownBy(() ->
                         TextInputs.readText(TABLE, Map.of("columns", "ts,dm,snr"), "ts,snr,dm\n2027-01-01,9.5,400\n"))

@@ -31,6 +31,9 @@ final class AggregationTable implements BucketState {
     /** Per group of capacity. It limits the deferred rows to about the size of the table. */
     private static final int DEFERRED_ROWS_PER_GROUP = 2;
 
+    /** The objects and array headers of one accumulator. */
+    private static final int ACCUMULATOR_OVERHEAD_BYTES = 80;
+
     private final Aggregation aggregation;
     private final KeyTable groups;
     private final Accumulator[] accumulators;
@@ -143,7 +146,7 @@ final class AggregationTable implements BucketState {
     public long estimateBytes() {
         long total = groups.estimateBytes() + (deferredRows == null ? 0 : deferredRows.estimateBytes());
         for (Accumulator accumulator : accumulators) {
-            total += accumulator.estimateBytes();
+            total += accumulator.estimateBytes() + ACCUMULATOR_OVERHEAD_BYTES;
         }
         return total;
     }

@@ -62,7 +62,7 @@ final class ArithmeticLowering {
             };
             return coerce(new Operand(result, DataType.DOUBLE), type);
         }
-        if (operand.isWideDecimal()) {
+        if (operand.isWideDecimal() || type.isWideDecimal()) {
             Term decimal = CastLowering.widenToDecimal(operand);
             Term result = switch (function) {
                 case NEGATE -> createCall(WideArithmetic.class, "negate", decimal);

@@ -26,6 +26,9 @@ import org.australis.engine.state.ScratchArrays;
  * them whenever their number has doubled.
  */
 final class TopNTable implements BucketState {
+    /** The objects of one column's builder, or of one key's codec. */
+    private static final long COLUMN_OVERHEAD_BYTES = 128;
+
     private static final int MIN_COMPACTION_INTERVAL = 16;
 
     private final PlanNode.TopN node;
@@ -98,10 +101,13 @@ final class TopNTable implements BucketState {
 
     @Override
     public long estimateBytes() {
-        return partitions.estimateBytes()
+        Batch candidateRows = candidates.build();
+        return COLUMN_OVERHEAD_BYTES
+                        * (candidateRows.columns().length + 1 + node.keys().size())
+                + partitions.estimateBytes()
                 + (long) (Integer.BYTES + Long.BYTES) * thresholdRows.length
                 + retained.estimateBytes()
-                + candidates.build().estimateBytes();
+                + candidateRows.estimateBytes();
     }
 
     /** Returns the first index in {@code [from, to)} that its prefix does not reject, or {@code to}. */

@@ -16,6 +16,7 @@ import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
+import org.jspecify.annotations.Nullable;
 
 /** Binds one join of a FROM clause. RIGHT and FULL joins are expressed by LEFT and ANTI joins. */
 final class JoinBinder {
@@ -59,6 +60,10 @@ final class JoinBinder {
         }
         int initialOperatorCount = queries.resolver().getOperatorCount();
         boolean keepsRight = kind == Kind.RIGHT || kind == Kind.FULL;
+        SqlJoin commaJoin = keepsRight ? liftComma(join) : null;
+        if (commaJoin != null) {
+            return new JoinBinder(queries, commaJoin).bindJoin();
+        }
         FromItem left = new FromBinder(queries).bindItem(join.getLeft());
         if (LateralBinder.isLateral(join.getRight()) && (kind == Kind.INNER || kind == Kind.LEFT)) {
             return new LateralBinder(queries, join, left).bindJoin(kind == Kind.LEFT ? JoinType.LEFT : JoinType.INNER);
@@ -96,6 +101,30 @@ final class JoinBinder {
                         : Lists.map(
                                 commonNames,
                                 name -> commonSource.getEntry("", name).value()));
+    }
+
+    /**
+     * Returns {@code a, (b JOIN c)} for the parser's {@code (a, b) JOIN c}, since JOIN has a higher precedence than a comma. Returns null if
+     * {@code node} has no comma.
+     */
+    private static @Nullable SqlJoin liftComma(SqlNode node) {
+        if (!(node instanceof SqlJoin join)) {
+            return null;
+        }
+        if (join.getJoinType() == org.apache.calcite.sql.JoinType.COMMA) {
+            return join;
+        }
+        SqlJoin comma = liftComma(join.getLeft());
+        return comma == null
+                ? null
+                : replaceInputs(comma, comma.getLeft(), replaceInputs(join, comma.getRight(), join.getRight()));
+    }
+
+    private static SqlJoin replaceInputs(SqlJoin join, SqlNode left, SqlNode right) {
+        SqlJoin copy = SqlNode.clone(join);
+        copy.setLeft(left);
+        copy.setRight(right);
+        return copy;
     }
 
     private Relation prepareInput(FromItem input) {

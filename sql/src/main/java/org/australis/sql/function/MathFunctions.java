@@ -90,10 +90,6 @@ final class MathFunctions {
         if (type.kind() != DataType.Kind.DECIMAL) {
             return type;
         }
-        if (type.isWideDecimal()) {
-            return Types.createDecimal(Types.countIntegerDigits(type) + 1, scale, type);
-        }
-        int precision = Math.min(Types.countIntegerDigits(type) + 1 + scale, DataType.MAX_NARROW_PRECISION);
-        return new DataType(DataType.Kind.DECIMAL, precision, scale, true);
+        return Types.createDecimal(Types.countIntegerDigits(type) + 1, scale, type);
     }
 }
