@@ -3,6 +3,7 @@ package org.australis.client.lifecycle;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class AlertLifecycle {
     static final int MAX_CLOSED_ID_COUNT = 1_000_000;
     static final int MAX_TENTATIVE_ROW_COUNT = 1_000_000;
+    private static final int STORED_PART_ROW_COUNT = 1024;
 
     private final List<Integer> keyColumns;
     private final TentativeRows tentativeRows = new TentativeRows();
@@ -73,12 +76,36 @@ public final class AlertLifecycle {
         WireReader tentativeRows = lifecycle.skipRows(reader);
         WireReader openRows = lifecycle.skipRows(reader);
         lifecycle.matcher = reader.remaining() == 0 ? null : AlertMatcher.readState(reader);
-        lifecycle.identifyRows(DividedBatchCodec.readBatch(tentativeRows)).forEach(lifecycle.tentativeRows::addRow);
-        for (AlertRow row : lifecycle.identifyRows(DividedBatchCodec.readBatch(openRows))) {
+        // The rows are in time order, so an alert ends with its latest one.
+        for (AlertRow row : lifecycle.readRows(tentativeRows)) {
+            lifecycle.tentativeRows.addRow(row);
+            if (!lifecycle.isConfirmed(row.id())) {
+                lifecycle.openAlerts.put(row.id(), row);
+            }
+        }
+        for (AlertRow row : lifecycle.readRows(openRows)) {
             lifecycle.openAlerts.put(row.id(), row);
             lifecycle.scheduleWithdrawalIfAbsent(row.id());
         }
         return lifecycle;
+    }
+
+    private List<AlertRow> readRows(WireReader reader) {
+        List<AlertRow> rows = new ArrayList<>();
+        DividedBatchCodec.readParts(reader).forEach(part -> rows.addAll(identifyRows(part)));
+        return rows;
+    }
+
+    private static void writeRows(WireWriter writer, Collection<AlertRow> rows) {
+        DividedBatchCodec.writeBatches(
+                writer,
+                rows.stream()
+                        .gather(Gatherers.windowFixed(STORED_PART_ROW_COUNT))
+                        .map(AlertRow::buildBatch));
+    }
+
+    private boolean isConfirmed(long id) {
+        return closedIds.containsKey(id) && closedIds.get(id);
     }
 
     /** Moves past a batch, and returns a reader at its start. */
@@ -114,8 +141,9 @@ public final class AlertLifecycle {
             target.writeLong(entry.getLongKey());
             target.writeBoolean(entry.getValue());
         });
-        DividedBatchCodec.writeBatch(writer, AlertRow.buildBatch(tentativeRows.listRows()));
-        DividedBatchCodec.writeBatch(writer, AlertRow.buildBatch(List.copyOf(openAlerts.values())));
+        writeRows(writer, tentativeRows.listRows());
+        // The row of any other open alert is its latest tentative one. Earlier releases stored those here too.
+        writeRows(writer, withdrawalCandidates);
         if (matcher != null) {
             matcher.writeState(writer);
         }
@@ -200,10 +228,10 @@ public final class AlertLifecycle {
         List<AlertChange> changes = new ArrayList<>();
         for (long id : affectedIds) {
             AlertRow row = tentativeRows.findLatestRow(id);
-            boolean isConfirmed = closedIds.containsKey(id) && closedIds.get(id);
+
             if (row == null) {
                 scheduleWithdrawalIfAbsent(id);
-            } else if (!isConfirmed) {
+            } else if (!isConfirmed(id)) {
                 AlertRow previous = removeOpenAlert(id);
                 openAlerts.put(id, row);
                 if (previous == null || !previous.hasSameValues(row)) {

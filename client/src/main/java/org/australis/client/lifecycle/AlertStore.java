@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * logged before its changes are visible, so replaying the log regenerates the changes that were not acknowledged.
  */
 final class AlertStore implements AutoCloseable {
+    private static final int INITIAL_RECORD_BYTES = 128;
+
     /** The ordinals are part of the file format. */
     private enum RecordType {
         SNAPSHOT,
@@ -261,7 +263,7 @@ final class AlertStore implements AutoCloseable {
     }
 
     private static WireWriter createRecord(RecordType type) {
-        WireWriter writer = new WireWriter();
+        WireWriter writer = WireWriter.createChunked(INITIAL_RECORD_BYTES);
         writer.writeEnum(type);
         return writer;
     }

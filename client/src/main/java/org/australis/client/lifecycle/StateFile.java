@@ -57,7 +57,7 @@ final class StateFile implements AutoCloseable {
         }
         file = RecordFile.open(new BlockingFile(path), path.toString(), FORMAT);
         // A snapshot is never torn. Read refuses a damaged one also in a file without a sync marker.
-        snapshotBytes = file.read(file.getFirstPosition()).length;
+        snapshotBytes = file.readChunks(file.getFirstPosition()).getSize();
         file.recover((_, payload) -> visitor.accept(new WireReader(payload)));
     }
 
@@ -95,7 +95,7 @@ final class StateFile implements AutoCloseable {
     }
 
     void appendRecord(WireWriter payload) {
-        getFile().append(payload.array(), payload.size());
+        getFile().append(payload.toChunks());
     }
 
     void syncRecords() {

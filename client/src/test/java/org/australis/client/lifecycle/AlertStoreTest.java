@@ -18,6 +18,7 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.Column;
+import org.australis.core.batch.DividedBatchCodec;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.KeyTolerance;
@@ -193,14 +194,19 @@ class AlertStoreTest {
             builder.endRow(0);
         }
         AlertLifecycle lifecycle = new AlertLifecycle(List.of(0), 0);
-        lifecycle.applyEvent(new QueryEvent.Tentative(0, 1, builder.build(), List.of()), 0);
+        Batch rows = builder.build();
+        lifecycle.applyEvent(new QueryEvent.Tentative(0, 1, rows, List.of()), 0);
         WireWriter writer = new WireWriter();
         lifecycle.writeState(writer);
 
         AlertLifecycle restored = AlertLifecycle.readState(new WireReader(writer.toByteArray()));
-
         assertThat(restored.applyEvent(new QueryEvent.Stable(0, 1, Batch.EMPTY), 0))
                 .hasSize(rowCount);
+        WireWriter rowWriter = new WireWriter();
+        DividedBatchCodec.writeBatch(rowWriter, rows);
+        assertThat((long) writer.size())
+                .as("the size of a state with each row once")
+                .isLessThan(rowWriter.size() * 3L / 2);
     }
 
     @Test

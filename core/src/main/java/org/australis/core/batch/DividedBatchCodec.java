@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -31,6 +32,11 @@ public final class DividedBatchCodec {
 
     public static void writeBatch(WireWriter writer, Batch batch) {
         writeParts(writer, batch, false);
+    }
+
+    /** Writes the concatenation of {@code batches}, of which it needs only one at a time. */
+    public static void writeBatches(WireWriter writer, Stream<Batch> batches) {
+        writeDivided(writer, batches, false);
     }
 
     public static Batch readBatch(WireReader reader) {
@@ -84,11 +90,17 @@ public final class DividedBatchCodec {
             BatchCodec.writeWideBatch(writer, batch, prefersCompact);
             return;
         }
+        writeDivided(writer, Stream.of(batch), prefersCompact);
+    }
+
+    private static void writeDivided(WireWriter writer, Stream<Batch> batches, boolean prefersCompact) {
         writer.writeVarLong(DIVISION_MARKER);
-        for (int first = 0, end; first < batch.rowCount(); first = end) {
-            end = batch.findRangeEnd(first, MAX_PART_BYTES);
-            BatchCodec.writeWideBatch(writer, batch.copyRange(first, end), prefersCompact);
-        }
+        batches.forEachOrdered(batch -> {
+            for (int first = 0, end; first < batch.rowCount(); first = end) {
+                end = batch.findRangeEnd(first, MAX_PART_BYTES);
+                BatchCodec.writeWideBatch(writer, batch.copyRange(first, end), prefersCompact);
+            }
+        });
         BatchCodec.write(writer, Batch.EMPTY);
     }
 }
