@@ -148,6 +148,21 @@ class SourceOutageTest extends SingleNodeFixture {
     }
 
     @Test
+    void theNextWriterOfANamedPipeDoesNotContinueAnIncompleteLine() throws Exception {
+        createTable("joined", 1);
+        Path pipe = directory.resolve("joined.pipe");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        try (CommandProcess agent =
+                startCommand("ingest", "joined", pipe, "--follow", "--columns=n,ts", "--on-error=skip")) {
+            appendText(pipe, "30," + formatTime(3) + "\n4");
+            agent.waitForOutput("line terminator|(?s)rows read 1.*rows read 1");
+            appendText(pipe, "41," + formatTime(4) + "\n60," + formatTime(6) + "\n");
+            assertThat(readRecordUntil("joined", 5)).isEqualTo("1,11,30 1,11,41");
+            assertThat(agent.readOutput()).contains("line 2: a writer's last line has no line terminator");
+        }
+    }
+
+    @Test
     void anAgentThatRestartsWithoutANodeSpoolsItsPipeAndThenCoversANewerStream() throws Exception {
         createTable("offline", 1);
         runWithInput(formatRows("1,1,10"), "ingest", "offline").assertSuccess();

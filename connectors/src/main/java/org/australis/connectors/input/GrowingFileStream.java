@@ -15,7 +15,10 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.australis.core.AustralisException;
 
-/** Reads a file that another process appends to. It fails if the file is truncated or replaced. */
+/**
+ * Reads a file that another process appends to. It fails if the file is truncated or replaced. For a named pipe, one read
+ * returns -1 after the bytes of each writer.
+ */
 final class GrowingFileStream extends FilterInputStream {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_TAIL_BYTES = 4096;
@@ -23,6 +26,7 @@ final class GrowingFileStream extends FilterInputStream {
     private final Path path;
     private final BasicFileAttributes initialAttributes;
     private long position;
+    private long writerEndPosition;
     /** The last bytes that were read. A file that is rewritten to at least its former size differs only in content. */
     private byte[] tail = {};
 
@@ -47,6 +51,10 @@ final class GrowingFileStream extends FilterInputStream {
             if (count >= 0) {
                 appendTail(buffer, offset, count);
                 return count;
+            }
+            if (!initialAttributes.isRegularFile() && position > writerEndPosition) {
+                writerEndPosition = position;
+                return -1;
             }
             try {
                 Thread.sleep(POLL_INTERVAL);

@@ -23,6 +23,8 @@ public record Input(String name, String filename, Content content, Framing frami
         FILE,
         /** The end may be the crash of the producer, within a record. */
         PIPE,
+        /** Like PIPE, but the bytes of the next producer follow each end. */
+        FOLLOWED_PIPE,
         /** Each read ends with a whole record. */
         DATAGRAMS
     }
@@ -50,9 +52,10 @@ public record Input(String name, String filename, Content content, Framing frami
     /** Returns an input that waits for more bytes at the end of the file, and so never ends. */
     public static Input fromGrowingFile(Path path) {
         return fromPath(
-                path,
-                (input, context) ->
-                        context.readText(input, new GrowingFileStream(path, openStream(path, context.activity()))));
+                        path,
+                        (input, context) -> context.readText(
+                                input, new GrowingFileStream(path, openStream(path, context.activity()))))
+                .withFraming(Files.isRegularFile(path) ? Framing.FILE : Framing.FOLLOWED_PIPE);
     }
 
     public static Input fromStandardInput(InputStream stream) {

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class LineReader {
     private final InputStream stream;
     private final MarkerConverter markers;
     private final Consumer<TextRecord> markerConsumer;
+    private final Consumer<Optional<TextRecord>> writerEndConsumer;
     private final byte[] buffer = new byte[MAX_RECORD_BYTES + READ_SIZE];
     private int start;
     private int end;
@@ -38,12 +40,21 @@ final class LineReader {
     private boolean isInsideObject;
     private @Nullable TextRecord unreadLine;
 
-    /** Markers go to {@code markerConsumer}, and are not returned. */
-    LineReader(Input input, InputStream stream, MarkerConverter markers, Consumer<TextRecord> markerConsumer) {
+    /**
+     * Markers go to {@code markerConsumer}, and are not returned. {@code writerEndConsumer} is called when the writer of a
+     * followed pipe has closed it, with its incomplete last line.
+     */
+    LineReader(
+            Input input,
+            InputStream stream,
+            MarkerConverter markers,
+            Consumer<TextRecord> markerConsumer,
+            Consumer<Optional<TextRecord>> writerEndConsumer) {
         this.input = input;
         this.stream = stream;
         this.markers = markers;
         this.markerConsumer = markerConsumer;
+        this.writerEndConsumer = writerEndConsumer;
     }
 
     /** Returns the next line or indented object, or null at the end of the input. */
@@ -99,7 +110,8 @@ final class LineReader {
         return line;
     }
 
-    private @Nullable TextRecord readLineOrMarker() throws IOException {
+    /** Reads until the buffer has a whole line or the input has ended, and returns the length of that line. */
+    private int bufferLine() throws IOException {
         skipLineFeed();
         int length = 0;
         do {
@@ -108,6 +120,27 @@ final class LineReader {
                 throw input.createError(lineCount + 1, "the line is longer than " + MAX_RECORD_BYTES + " bytes");
             }
         } while (start + length == end && fillBuffer());
+        return length;
+    }
+
+    /** Returns false if the last {@code length} bytes of a writer are a line, although they lack a terminator. */
+    private boolean trySkipWriterEnd(int length) {
+        TextRecord line = decodeLine(lineCount + 1, buffer, start, length);
+        if (length > 0 && isCompleteWithoutTerminator(line.text().strip())) {
+            return false;
+        }
+        lineCount += length > 0 ? 1 : 0;
+        start = end;
+        ended = false;
+        writerEndConsumer.accept(length > 0 ? Optional.of(line) : Optional.empty());
+        return true;
+    }
+
+    private @Nullable TextRecord readLineOrMarker() throws IOException {
+        int length = bufferLine();
+        while (input.framing() == Input.Framing.FOLLOWED_PIPE && start + length == end && trySkipWriterEnd(length)) {
+            length = bufferLine();
+        }
         if (start == end) {
             return null;
         }

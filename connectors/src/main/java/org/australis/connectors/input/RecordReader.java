@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +57,20 @@ final class RecordReader {
     void readRecords(InputStream stream) throws IOException {
         ConversionRules rules = context.rules();
         MarkerConverter markers = new MarkerConverter(input, rules);
-        LineReader lines = new LineReader(input, new IdleReportingStream(stream), markers, marker -> {
-            if (hasUnresolvedLines()) {
-                throw openQuoteLine != null ? createQuoteError(openQuoteLine) : header.createMissingHeaderError();
-            }
-            endChunk();
-            context.tasks().accept(() -> markers.convertMarker(marker));
-        });
+        LineReader lines = new LineReader(
+                input,
+                new IdleReportingStream(stream),
+                markers,
+                marker -> {
+                    if (hasUnresolvedLines()) {
+                        throw openQuoteLine != null
+                                ? createQuoteError(openQuoteLine)
+                                : header.createMissingHeaderError();
+                    }
+                    endChunk();
+                    context.tasks().accept(() -> markers.convertMarker(marker));
+                },
+                this::handleWriterEnd);
 
         lineReader = lines;
         RecordFormat format = header.readFormat(lines);
@@ -96,6 +104,26 @@ final class RecordReader {
         } finally {
             endChunk();
         }
+    }
+
+    /** The next writer of a pipe does not continue the record of its predecessor, which may have been killed. */
+    private void handleWriterEnd(Optional<TextRecord> incompleteLine) {
+        if (openQuoteLine != null) {
+            throw createQuoteError(openQuoteLine);
+        }
+        if (lineReader != null && lineReader.isInsideObject()) {
+            throw AustralisException.invalid(input.name() + ": a writer has closed the pipe within an indented object");
+        }
+        incompleteLine.ifPresent(line -> {
+            endChunk();
+            Rejection rejection = new Rejection(
+                    input.name(),
+                    line.lineNumber(),
+                    null,
+                    "a writer's last line has no line terminator, so it may be incomplete",
+                    line.text());
+            context.tasks().accept(() -> RowChunk.createRejected(rejection));
+        });
     }
 
     /** Lines before a header, or within a quoted field or an indented object, may turn out to be rows, so no boundary may pass them. */
