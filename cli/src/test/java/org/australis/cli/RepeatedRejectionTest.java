@@ -3,6 +3,7 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.SpooledRowsTest.startFollowing;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -95,6 +96,21 @@ class RepeatedRejectionTest extends SingleNodeFixture {
         runWithInput(input, "ingest", "passed", "--on-error=skip", "--close").assertSuccess();
 
         assertThat(readRecord("passed")).isEqualTo("1,11,10 1,11,30");
+    }
+
+    @Test
+    void repeatedInputAddsOnlyItsNewBadRowsToTheRejectsFile() throws Exception {
+        createTable("logged", 1);
+        Path rejects = directory.resolve("logged.rejects");
+        Object[] command = {"ingest", "logged", "--on-error=skip", "--rejects", rejects};
+        runWithInput(formatRows("1,1,10", "2,1,x"), command).assertSuccess();
+        appendText(rejects, "{\"file\":");
+        runWithInput(formatRows("1,1,10", "2,1,x", "2,1,x"), command).assertSuccess();
+        assertThat(Files.readAllLines(rejects))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("\"line\":3"),
+                        line -> assertThat(line).isEqualTo("{\"file\":"),
+                        line -> assertThat(line).contains("\"line\":4"));
     }
 
     private static Instant getTimeAfter(int seconds) {

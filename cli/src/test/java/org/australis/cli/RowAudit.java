@@ -44,13 +44,13 @@ final class RowAudit {
      * Asserts that each required row is in exactly one place, and any other row in at most one.
      *
      * @param storedTags those of {@code TABLE.rejected.jsonl} and {@code TABLE.abandoned.jsonl}
-     * @param loggedTags those of {@code --rejects}, which gets a line from each run that reads a rejected record
+     * @param loggedTags those of {@code --rejects}
      */
     void assertExactlyOnce(List<String> recordTags, List<String> storedTags, List<String> loggedTags) {
         assertThat(recordTags).as("the record").isNotEmpty().isSubsetOf(validTags);
         List<String> tags = new ArrayList<>(recordTags);
         tags.addAll(storedTags);
-        tags.addAll(Set.copyOf(loggedTags));
+        tags.addAll(loggedTags);
         Set<String> seenTags = new HashSet<>();
         assertThat(tags.stream().filter(tag -> !seenTags.add(tag)).toList())
                 .as("duplicated rows")

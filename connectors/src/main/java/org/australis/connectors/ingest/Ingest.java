@@ -136,6 +136,9 @@ public final class Ingest {
                 boolean usesReadPosition =
                         options.followsFileWithClock() && (rejections.skipsRows() || !options.skipsCommittedSpans());
                 skewFilter.loadState(usesReadPosition ? options.inputId() + " " + options.streams() : null);
+                if (repeatsRejections) {
+                    rejections.loadEarlierRejections();
+                }
                 try (RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, intake)) {
                     if (!pump.sendInput(feed, rejections, needsRepetition)) {
                         source.sync();
