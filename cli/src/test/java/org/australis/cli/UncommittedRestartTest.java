@@ -1,5 +1,10 @@
 package org.australis.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -7,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.australis.core.config.ClusterConfig;
 import org.australis.runtime.ClusterDirectory;
+import org.australis.runtime.Directories;
 import org.australis.server.NodeServer;
 import org.australis.testkit.LoopbackPorts;
 import org.junit.jupiter.api.Test;
@@ -18,16 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class UncommittedRestartTest {
     @Test
     void liveRowsFollowTheRepeatedOnesWithoutACommit(@TempDir Path directory) throws Exception {
-        Iterator<Integer> ports = LoopbackPorts.findFreePorts(4).iterator();
-        List<String> names = List.of("n0", "n1");
-        ClusterDirectory cluster = new ClusterDirectory(directory);
-        cluster.write(new ClusterConfig(
-                names.stream()
-                        .map(name -> new ClusterConfig.Node(
-                                name, "r01", "127.0.0.1", ports.next(), "http://127.0.0.1:" + ports.next()))
-                        .toList(),
-                List.of("n1"),
-                Map.of()));
+        ClusterDirectory cluster = createCluster(directory);
         Path file = Files.writeString(directory.resolve("live.csv"), "ts\n2026-01-01\n2026-01-02\n");
         Object[] command = {"ingest", "t", file, "--follow", "--cluster", directory};
         try (NodeServer _ = NodeServer.start(cluster, "n0")) {
@@ -50,5 +47,61 @@ class UncommittedRestartTest {
                 }
             }
         }
+    }
+
+    /** An agent without stored boundaries asks again for a status that has uncommitted input. */
+    @Test
+    void rowsAreSpooledWhileAStaleStatusIsRefreshed(@TempDir Path directory) throws Exception {
+        ClusterDirectory cluster = createCluster(directory);
+        Path file = Files.writeString(directory.resolve("live.csv"), "ts\n2026-01-01\n2026-01-02\n");
+        Object[] command = {"ingest", "t", file, "--follow", "--cluster", directory};
+        try (NodeServer member = NodeServer.start(cluster, "n0");
+                NodeServer voter = NodeServer.start(cluster, "n1")) {
+            CommandResult.runCommand(
+                            "sql",
+                            "--cluster",
+                            directory,
+                            "-e",
+                            "CREATE TABLE t (ts TIMESTAMP(6)); CREATE STREAM 's' INTO t")
+                    .assertSuccess();
+            try (CommandProcess agent = new CommandProcess(directory, Main.class, command)) {
+                agent.waitForOutput("acknowledged 1");
+                stopNode(voter);
+                SingleNodeFixture.appendText(file, "2026-01-03\n");
+                agent.waitForOutput("sent 2");
+            }
+            Directories.deleteRecursively(directory.resolve("boundaries"));
+            Directories.deleteRecursively(directory.resolve("spool"));
+            try (CommandProcess agent = new CommandProcess(
+                            directory, Main.class, "ingest", "t", "--listen=0", "--cluster", directory);
+                    Socket sender = new Socket(
+                            InetAddress.getLoopbackAddress(),
+                            Integer.parseInt(agent.waitForOutput("listening on \\S+:(\\d+)\n")
+                                    .group(1)))) {
+                agent.waitForOutput("(?s)(rows read 0.*){3}");
+                stopNode(member);
+                sender.getOutputStream().write("ts\n2026-01-04\n".getBytes(StandardCharsets.UTF_8));
+                assertThat(agent.waitForOutput("rows read 1|(?<! s,) retrying").group())
+                        .isEqualTo("rows read 1");
+            }
+        }
+    }
+
+    private static void stopNode(NodeServer node) {
+        node.close();
+    }
+
+    private static ClusterDirectory createCluster(Path directory) throws IOException {
+        Iterator<Integer> ports = LoopbackPorts.findFreePorts(4).iterator();
+        List<String> names = List.of("n0", "n1");
+        ClusterDirectory cluster = new ClusterDirectory(directory);
+        cluster.write(new ClusterConfig(
+                names.stream()
+                        .map(name -> new ClusterConfig.Node(
+                                name, "r01", "127.0.0.1", ports.next(), "http://127.0.0.1:" + ports.next()))
+                        .toList(),
+                List.of("n1"),
+                Map.of()));
+        return cluster;
     }
 }

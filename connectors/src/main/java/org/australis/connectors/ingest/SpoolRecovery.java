@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * each spool that has it, since it would otherwise declare the spooled span empty.
  */
 final class SpoolRecovery implements AutoCloseable {
-    private static final int MAX_REFRESH_COUNT = 10;
+
     /** {@code repeatableRows} are those of {@code rows} that this run's input may have again. {@code supersededRows} are for {@link SupersededRows}. */
     record HeldRows(Batch rows, Batch repeatableRows, Batch supersededRows) {}
 
@@ -69,8 +69,6 @@ final class SpoolRecovery implements AutoCloseable {
     private final Map<String, Long> boundaries = new HashMap<>();
     /** The spans of the recovered segments, by stream. The client's loop reads it too. */
     private final Map<String, List<Span>> pendingSpans = new ConcurrentHashMap<>();
-    /** Once these are spent, a stale status costs only a resend of committed rows. */
-    private int remainingRefreshCount = MAX_REFRESH_COUNT;
 
     SpoolRecovery(
             IngestTarget target,
@@ -142,22 +140,21 @@ final class SpoolRecovery implements AutoCloseable {
         }
     }
 
+    /** A member that has just restarted knows its log, but not yet how much of it is committed. {@code stream} has a status. */
+    boolean hasStaleStatus(String stream) {
+        StreamStatus status = Objects.requireNonNull(target.findStatus(stream));
+        long expectedBoundary = findSentBoundary(stream) == Timestamps.BEGINNING
+                ? status.liveFrontier()
+                : Math.max(boundaryFile.getHistory(stream).boundary(), findAcknowledgedBoundary(stream));
+        return status.findLastBoundary() < Math.min(status.liveFrontier(), expectedBoundary);
+    }
+
     /** Combines the spools of an acquired stream with its history and its status. */
     ResumePoint resumeStream(StreamDescription description) throws InterruptedException {
         StreamStatus status = target.fetchInitialStatus(description);
         String stream = description.name();
         boundaryFile.recordStart(stream, description.start());
         StreamHistory history = boundaryFile.getHistory(stream);
-        long acknowledgedBoundary = Math.max(history.boundary(), findAcknowledgedBoundary(stream));
-        // A member that has just restarted knows its log, but not yet how much of it is committed.
-        long expectedBoundary =
-                findSentBoundary(stream) == Timestamps.BEGINNING ? status.liveFrontier() : acknowledgedBoundary;
-        while (status.findLastBoundary() < Math.min(status.liveFrontier(), expectedBoundary)
-                && remainingRefreshCount-- > 0) {
-            Thread.sleep(IngestTarget.RETRY_DELAY);
-            target.refreshStatuses();
-            status = target.fetchInitialStatus(description);
-        }
         SpanSet presentSpans = status.computeCommittedSpans();
         pendingSpans.getOrDefault(stream, List.of()).forEach(span -> presentSpans.add(span.from(), span.to()));
         SpanSet abandonedSpans = new SpanSet();

@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -21,6 +22,8 @@ import org.australis.protocol.admin.AdminMethods.StreamDescription;
  * that are read while the streams' ingest members are unreachable.
  */
 final class StreamResolver {
+    private static final int MAX_REFRESH_COUNT = 10;
+
     private record Request(List<StreamDescription> streams, CompletableFuture<Void> completion) {}
 
     private final IngestTarget target;
@@ -28,6 +31,12 @@ final class StreamResolver {
     private final SegmentCutter cutter;
     private final Set<String> acquiredStreams = new HashSet<>();
     private final Deque<Request> requests = new ArrayDeque<>();
+
+    /** Requests run one at a time, so that an older status never replaces a newer one. */
+    private CompletableFuture<Void> lastCompletion = CompletableFuture.completedFuture(null);
+
+    /** Once these are spent, a stale status costs only a resend of committed rows. */
+    private int remainingRefreshCount = MAX_REFRESH_COUNT;
 
     StreamResolver(IngestTarget target, SpoolRecovery recovery, SegmentCutter cutter) {
         this.target = target;
@@ -56,14 +65,14 @@ final class StreamResolver {
         recovery.acquireStreams(names);
         acquiredStreams.addAll(names);
         cutter.setDefaultStream(streams.getFirst());
-        CompletableFuture<Void> predecessor = requests.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : requests.getLast().completion();
-        requests.add(new Request(
-                streams,
-                predecessor.thenRunAsync(
-                        () -> fetchStatuses(streams),
-                        Thread.ofPlatform().daemon().name("ingest-status")::start)));
+        requests.add(startRequest(streams, Duration.ZERO));
+    }
+
+    private Request startRequest(List<StreamDescription> streams, Duration delay) {
+        lastCompletion = lastCompletion.thenRunAsync(
+                () -> fetchStatuses(streams, delay),
+                Thread.ofPlatform().daemon().name("ingest-status")::start);
+        return new Request(streams, lastCompletion);
     }
 
     boolean hasAcquiredStreams() {
@@ -76,22 +85,33 @@ final class StreamResolver {
 
     /** Adds the acquired streams to the cutter, as far as each status arrives within {@code timeoutNanos}. */
     void resolveStreams(long timeoutNanos) throws InterruptedException {
+        long startNanos = System.nanoTime();
         while (!requests.isEmpty()) {
             try {
-                requests.getFirst().completion().get(timeoutNanos, TimeUnit.NANOSECONDS);
+                requests.getFirst()
+                        .completion()
+                        .get(timeoutNanos - (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
             } catch (TimeoutException _) {
                 return;
             } catch (ExecutionException exception) {
                 throw Futures.unwrapError(Objects.requireNonNull(exception.getCause()));
             }
-            for (StreamDescription stream : requests.removeFirst().streams()) {
+            List<StreamDescription> streams = requests.removeFirst().streams();
+            if (remainingRefreshCount > 0
+                    && streams.stream().anyMatch(stream -> recovery.hasStaleStatus(stream.name()))) {
+                remainingRefreshCount--;
+                requests.addFirst(startRequest(streams, IngestTarget.RETRY_DELAY));
+                continue;
+            }
+            for (StreamDescription stream : streams) {
                 cutter.addStream(stream, recovery.resumeStream(stream));
             }
         }
     }
 
-    private void fetchStatuses(List<StreamDescription> streams) {
+    private void fetchStatuses(List<StreamDescription> streams, Duration delay) {
         try {
+            Thread.sleep(delay);
             target.refreshStatuses(streams);
         } catch (InterruptedException exception) {
             throw new CompletionException(exception);
