@@ -2,6 +2,7 @@ package org.australis.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -61,11 +62,20 @@ final class InitCommand implements Callable<Integer> {
             description = "With --update, omit nodes without asking the cluster whether they are removed.")
     boolean force;
 
+    @Option(
+            names = "--revoke",
+            paramLabel = "NODE",
+            description = "With --update, revoke all earlier certificates of NODE.")
+    List<String> revokedNodes = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         ClusterDirectory directory = cluster.getDirectory();
         if (update && inventoryFile == null) {
             throw AustralisException.invalid("--update needs --inventory");
+        }
+        if (!update && !revokedNodes.isEmpty()) {
+            throw AustralisException.invalid("--revoke needs --update");
         }
         if (directory.exists() && !update) {
             throw new AustralisException(
@@ -143,6 +153,11 @@ final class InitCommand implements Callable<Integer> {
                 && !force
                 && !directory.readConfig().nodes().stream().allMatch(node -> config.hasNode(node.name()))) {
             requireOmittedNodesRemoved(config);
+        }
+        for (ClusterConfig.Node node : revokedNodes.stream()
+                .map(name -> directory.readConfig().getNode(name))
+                .toList()) {
+            directory.getCredentials().revokeCertificates(node.name());
         }
         directory.write(config);
         Path root = DeploymentWriter.writeDirectories(directory);

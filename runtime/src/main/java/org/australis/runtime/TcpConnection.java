@@ -69,31 +69,34 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
 
     /** Starts TLS on an accepted connection. No frame arrives before the handshake has finished. */
-    void acceptTls(SslHandler tlsHandler) {
-        startTls(tlsHandler).addListener(handshake -> {
-            if (handshake.cause() instanceof SSLException error) {
-                LOGGER.warn(
-                        "Refusing the connection of {}: {}",
-                        Objects.requireNonNull(channel).remoteAddress(),
-                        describeError(error));
-            }
-        });
+    void acceptTls(TlsContext tls) {
+        startTls(tls, tls.createAcceptorHandler(Objects.requireNonNull(channel)))
+                .addListener(handshake -> {
+                    if (handshake.cause() instanceof SSLException error) {
+                        LOGGER.warn(
+                                "Refusing the connection of {}: {}",
+                                Objects.requireNonNull(channel).remoteAddress(),
+                                describeError(error));
+                    }
+                });
     }
 
     /** Starts TLS on an outgoing connection, and reports the connection once the peer has proved to be {@code nodeName}. */
-    void connectTls(SslHandler tlsHandler, String nodeName) {
+    void connectTls(TlsContext tls, String nodeName) {
         loop.queueNetworkEvent(() -> {
             if (handler != null) {
                 handler.onVerificationStart();
             }
         });
-        startTls(tlsHandler).addListener(handshake -> {
+        startTls(tls, tls.createDialerHandler(Objects.requireNonNull(channel))).addListener(handshake -> {
             Throwable error = handshake.cause();
             if (certifiedName.equals(nodeName)) {
                 reportConnect();
             } else if (error == null) {
-                closeAndNotify(
-                        target -> target.onVerificationFailure("its certificate is that of '" + certifiedName + "'"));
+                closeAndNotify(target -> target.onVerificationFailure(
+                        certifiedName.isEmpty()
+                                ? "its certificate is revoked"
+                                : "its certificate is that of '" + certifiedName + "'"));
             } else if (error instanceof SSLException && !(error instanceof SslHandshakeTimeoutException)) {
                 closeAndNotify(target -> target.onVerificationFailure(describeError(error)));
             } else {
@@ -246,13 +249,13 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         });
     }
 
-    private Future<Channel> startTls(SslHandler tlsHandler) {
+    private Future<Channel> startTls(TlsContext tls, SslHandler tlsHandler) {
         ChannelPipeline pipeline = Objects.requireNonNull(channel).pipeline();
         pipeline.addBefore(pipeline.context(decoder).name(), "tls", tlsHandler);
         return tlsHandler
                 .handshakeFuture()
-                .addListener(handshake ->
-                        certifiedName = handshake.isSuccess() ? TlsContext.getCertifiedName(tlsHandler) : "");
+                .addListener(
+                        handshake -> certifiedName = handshake.isSuccess() ? tls.getCertifiedName(tlsHandler) : "");
     }
 
     private static String describeError(Throwable error) {

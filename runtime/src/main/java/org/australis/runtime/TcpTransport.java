@@ -115,9 +115,8 @@ final class TcpTransport implements Transport {
                 }))
                 .connect(address, node.port());
         TlsContext tls = identity.tls();
-        Runnable startProtocol = tls == null
-                ? connection::reportConnect
-                : () -> connection.connectTls(tls.createDialerHandler(attempt.channel()), node.name());
+        Runnable startProtocol =
+                tls == null ? connection::reportConnect : () -> connection.connectTls(tls, node.name());
         attempt.addListener(_ -> {
             if (!attempt.isSuccess()) {
                 resolver.recordFailure(node.host(), address);
@@ -161,7 +160,7 @@ final class TcpTransport implements Transport {
                     TcpConnection connection = new TcpConnection(loop);
                     connection.attach(channel);
                     if (tls != null) {
-                        connection.acceptTls(tls.createAcceptorHandler(channel));
+                        connection.acceptTls(tls);
                     }
                     connection.accept(acceptor);
                 }))

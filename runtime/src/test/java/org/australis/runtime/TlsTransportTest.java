@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -90,6 +91,23 @@ class TlsTransportTest {
     }
 
     @Test
+    void acceptorRefusesEveryCertificateFromBeforeARevocation() throws IOException {
+        TlsContext stolen = credentials.loadTlsContext(config, "b");
+        credentials.issueCertificates(config);
+        startServer(revokeAndExport("b", "a"));
+        assertThatThrownBy(() -> callAsNodeB(stolen, "")).hasMessageContaining("no valid certificate");
+        processes.removeLast().close();
+        assertThat(callAsNodeB(credentials.loadTlsContext(config, "b"), "text")).isEqualTo("text");
+    }
+
+    @Test
+    void dialerRefusesTheRevokedCertificateOfAVoter() throws IOException {
+        startServer(credentials.loadTlsContext(config, "a"));
+        TlsContext dialer = revokeAndExport("a", "b");
+        assertThatThrownBy(() -> callAsNodeB(dialer, "")).hasMessageContaining("its certificate is revoked");
+    }
+
+    @Test
     void acceptorRefusesTls12() throws IOException {
         startServer(credentials.loadTlsContext(config, "a"));
         try (SSLSocket socket = (SSLSocket) SSLSocketFactory.getDefault()
@@ -125,6 +143,15 @@ class TlsTransportTest {
                 List.of("a"),
                 Map.of());
         assertThatThrownBy(() -> callAsNodeB(null, "")).hasMessageContaining("the connection closed");
+    }
+
+    private TlsContext revokeAndExport(String revokedNode, String exportedNode) throws IOException {
+        credentials.createTokens(config);
+        credentials.revokeCertificates(revokedNode);
+        credentials.issueCertificates(config);
+        ClusterCredentials exported = new ClusterCredentials(Files.createDirectory(path.resolve("exported")));
+        credentials.exportForNode(exportedNode, exported);
+        return exported.loadTlsContext(config, exportedNode);
     }
 
     private void startServer(TlsContext tls) {

@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import org.australis.core.AustralisException;
@@ -76,14 +77,15 @@ final class CertificateAuthority {
         // The suffix tells the authorities of several clusters apart in one trust store.
         X500Name name =
                 createName("Australis CA " + SecretFiles.generateSecret().substring(0, 8));
-        X509v3CertificateBuilder builder = createBuilder(name, name, keys, AUTHORITY_VALIDITY)
+        X509v3CertificateBuilder builder = createBuilder(name, name, keys, Instant.EPOCH, AUTHORITY_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
         return signCertificate(builder, keys, keys.getPrivate());
     }
 
     /** Issues a certificate whose common name is {@code nodeName}. HTTP clients verify it against {@code hosts}. */
-    PemPair issueCertificate(String nodeName, List<String> hosts) throws GeneralSecurityException, IOException {
+    PemPair issueCertificate(String nodeName, List<String> hosts, Instant minStart)
+            throws GeneralSecurityException, IOException {
         KeyPair keys = generateKeys();
         GeneralName[] hostNames = hosts.stream()
                 .distinct()
@@ -92,7 +94,7 @@ final class CertificateAuthority {
                 .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder builder = createBuilder(
-                        certificate.getSubject(), createName(nodeName), keys, NODE_VALIDITY)
+                        certificate.getSubject(), createName(nodeName), keys, minStart, NODE_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -106,13 +108,13 @@ final class CertificateAuthority {
     }
 
     private static X509v3CertificateBuilder createBuilder(
-            X500Name issuer, X500Name subject, KeyPair keys, Duration validity)
+            X500Name issuer, X500Name subject, KeyPair keys, Instant minStart, Duration validity)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom()),
-                        Date.from(now.minus(CLOCK_TOLERANCE)),
+                        Date.from(Collections.max(List.of(minStart, now.minus(CLOCK_TOLERANCE)))),
                         Date.from(now.plus(validity)),
                         subject,
                         keys.getPublic())

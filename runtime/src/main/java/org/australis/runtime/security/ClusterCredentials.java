@@ -8,9 +8,9 @@ import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
@@ -55,16 +55,28 @@ public record ClusterCredentials(Path directory) {
             }
             CertificateAuthority authority =
                     new CertificateAuthority(readPair(getAuthorityCertificateFile(), authorityKeyFile));
+            Revocations revocations = Revocations.readFile(directory);
             for (ClusterConfig.Node node : config.nodes()) {
                 List<String> hosts = List.of(
                         node.host(), ListenAddresses.parseHttpAddress(node).getHostString());
                 writePair(
-                        authority.issueCertificate(node.name(), hosts),
+                        authority.issueCertificate(node.name(), hosts, revocations.getMinStart(node.name())),
                         getNodeCertificateFile(node.name()),
                         getNodeKeyFile(node.name()));
             }
         } catch (GeneralSecurityException exception) {
             throw new IOException("cannot issue certificates in " + directory, exception);
+        }
+    }
+
+    /** Revokes every certificate that {@link #issueCertificates} has issued to {@code nodeName} so far. */
+    public void revokeCertificates(String nodeName) throws IOException {
+        try {
+            Revocations.readFile(directory)
+                    .addCertificate(nodeName, readCertificate(getNodeCertificateFile(nodeName)))
+                    .writeFile(directory);
+        } catch (GeneralSecurityException exception) {
+            throw createLoadError(exception);
         }
     }
 
@@ -74,6 +86,7 @@ public record ClusterCredentials(Path directory) {
                 getAuthorityCertificateFile(),
                 target.getAuthorityCertificateFile(),
                 StandardCopyOption.REPLACE_EXISTING);
+        Revocations.readFile(directory).writeFile(target.directory);
     }
 
     /** Copies what one node of a cluster with TLS needs. The only secret is its private key. */
@@ -102,19 +115,19 @@ public record ClusterCredentials(Path directory) {
         try {
             return new TlsContext(
                     SecretFiles.readSecret(getAuthorityCertificateFile()),
-                    nodeName == null ? null : readNodePair(nodeName));
-        } catch (SSLException | IllegalArgumentException exception) {
+                    nodeName == null ? null : readNodePair(nodeName),
+                    Revocations.readFile(directory));
+        } catch (IOException | IllegalArgumentException exception) {
             throw createLoadError(exception);
         }
     }
 
     /** Returns a context for an HTTP client that trusts only the cluster's authority. */
     public SSLContext createHttpClientContext() {
-        try (InputStream input = Files.newInputStream(getAuthorityCertificateFile())) {
+        try {
             KeyStore authorities = KeyStore.getInstance("PKCS12");
             authorities.load(null);
-            authorities.setCertificateEntry(
-                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+            authorities.setCertificateEntry("ca", readCertificate(getAuthorityCertificateFile()));
             TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
             trust.init(authorities);
             SSLContext context = SSLContext.getInstance("TLS");
@@ -122,6 +135,12 @@ public record ClusterCredentials(Path directory) {
             return context;
         } catch (IOException | GeneralSecurityException exception) {
             throw createLoadError(exception);
+        }
+    }
+
+    private static X509Certificate readCertificate(Path file) throws IOException, GeneralSecurityException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
         }
     }
 

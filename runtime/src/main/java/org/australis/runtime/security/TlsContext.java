@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -22,12 +23,15 @@ public final class TlsContext {
     private static final String PROTOCOL = "TLSv1.3";
     private static final String COMMON_NAME_PREFIX = "CN=";
 
+    private final Revocations revocations;
     private final SslContext dialerContext;
     private final @Nullable SslContext acceptorContext;
     private final @Nullable SslContext httpContext;
 
     /** {@code node} is null for a client, which has no certificate and accepts no connections. */
-    TlsContext(String authorityCertificate, CertificateAuthority.@Nullable PemPair node) throws SSLException {
+    TlsContext(String authorityCertificate, CertificateAuthority.@Nullable PemPair node, Revocations revocations)
+            throws SSLException {
+        this.revocations = revocations;
         // The dialer compares the certificate with the node's name, since several nodes may share a host.
         SslContextBuilder dialer = SslContextBuilder.forClient()
                 .protocols(PROTOCOL)
@@ -63,11 +67,14 @@ public final class TlsContext {
         return Objects.requireNonNull(httpContext).newHandler(channel.alloc());
     }
 
-    /** Returns the node name in the peer's verified certificate, or an empty string if it has presented none. */
-    public static String getCertifiedName(SslHandler handler) {
+    /** Returns the node name in the peer's verified certificate, or an empty string if it has none or a revoked one. */
+    public String getCertifiedName(SslHandler handler) {
         try {
-            String subject = handler.engine().getSession().getPeerPrincipal().getName();
-            return subject.startsWith(COMMON_NAME_PREFIX) ? subject.substring(COMMON_NAME_PREFIX.length()) : "";
+            X509Certificate certificate =
+                    (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+            String subject = certificate.getSubjectX500Principal().getName();
+            String name = subject.startsWith(COMMON_NAME_PREFIX) ? subject.substring(COMMON_NAME_PREFIX.length()) : "";
+            return revocations.isRevoked(name, certificate) ? "" : name;
         } catch (SSLPeerUnverifiedException _) {
             return "";
         }
