@@ -175,7 +175,39 @@ class AgentHandoverTest extends SingleNodeFixture {
     }
 
     @Test
+    void theFirstRowsStayInThePipeUntilTheyCanBeSpooled() throws Exception {
+        createTable("deferred", 1, 2);
+        Path pipe = directory.resolve("deferred.pipe");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        Object[] command = {"ingest", "deferred", pipe, "--follow", "--columns=ts,id,n"};
+        try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            producer.write(StandardCharsets.UTF_8.encode(formatTime(4) + ",1,40\n"));
+            try (CommandProcess _ = startFollowing("deferred", writeFile("1,1,10", "3,1,30"), "--all-streams");
+                    CommandProcess agent = startCommand(command)) {
+                agent.waitForOutput("waiting until it ends");
+            }
+            producer.write(StandardCharsets.UTF_8.encode(formatTime(9) + ",1,90\n" + formatTime(9) + ",2,91\n"));
+            try (CommandProcess _ = startCommand(command)) {
+                assertThat(readRecordUntil("deferred", 8)).isEqualTo("1,11,10 1,11,30 1,11,40");
+            }
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "N276", withExceptions = AssertionError.class)
+    void aFirstRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams() throws Exception {
+        createTable("early_stray", 1, 2);
+        try (CommandProcess owner = startCommand("ingest", "early_stray", writeFile("1,2,11", "9,2,91"), "--follow")) {
+            owner.waitForOutput("acknowledged 1");
+            try (CommandProcess agent =
+                    startCommand("ingest", "early_stray", writeFile("9,2,92", "8,1,80", "9.5,1,95"), "--follow")) {
+                assertThat(agent.waitForOutput("waiting until|acknowledged 1").group())
+                        .isEqualTo("acknowledged 1");
+            }
+        }
+    }
+
+    @Test
     void aRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams() throws Exception {
         createTable("stray", 1, 2);
         Path file = writeFile("1,1,10", "3,1,30");
@@ -187,6 +219,13 @@ class AgentHandoverTest extends SingleNodeFixture {
 
             assertThat(agent.waitForOutput("waiting until|acknowledged 2").group())
                     .isEqualTo("acknowledged 2");
+            assertThat(agent.readOutput()).contains("line 4, column 'id': another ingest on this machine");
+            agent.sendSignal("KILL");
+            owner.sendSignal("KILL");
+            try (CommandProcess successor = startCommand("ingest", "stray", file, "--follow", "--on-error=skip")) {
+                assertThat(successor.waitForOutput("error.*|line 4.*\n").group())
+                        .contains("an earlier run has rejected");
+            }
         }
     }
 }

@@ -54,11 +54,16 @@ final class BoundaryFile {
         if (ownSuffix == null && !streams.isEmpty()) {
             ownSuffix = DIRECTORY_PREFIX + StateFiles.computeDigest(Collections.min(streams)) + "/" + SUFFIX;
         }
+        loadedHistories = readStoredHistories();
+        streams.forEach(stream -> lockedHistories.put(stream, getHistory(stream)));
+    }
+
+    /** Returns what all runs, including the running ones, have stored by now. */
+    Map<String, StreamHistory> readStoredHistories() {
         List<Path> paths = new ArrayList<>(files.listCopies(SUFFIX));
         files.listSuffixes(DIRECTORY_PREFIX)
                 .forEach(directory -> paths.addAll(files.listCopies(directory + "/" + SUFFIX)));
-        loadedHistories = readAllHistories(paths);
-        streams.forEach(stream -> lockedHistories.put(stream, getHistory(stream)));
+        return readAllHistories(paths);
     }
 
     /** Returns the boundaries in the file of the earlier releases, which no run of this one changes. */

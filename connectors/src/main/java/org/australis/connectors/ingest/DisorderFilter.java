@@ -71,7 +71,12 @@ public final class DisorderFilter {
         int acceptedCount = 0;
         for (int row = 0; row < rows.rowCount(); row++) {
             long time = rows.times()[row];
-            if (time >= getBoundary()) {
+            boolean isTimely = time >= getBoundary();
+            Rejection conflict = isTimely ? chunkFilter.findStreamConflict(chunk, row) : null;
+            if (conflict != null) {
+                rejections.add(conflict);
+                clockRejections.add(conflict);
+            } else if (isTimely) {
                 acceptedRows[acceptedCount++] = row;
                 latestTime = Math.max(latestTime, time);
             } else {

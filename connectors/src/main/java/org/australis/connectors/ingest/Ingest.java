@@ -54,7 +54,7 @@ public final class Ingest {
         }
         sendFeed(
                 (table, layout, streams, chunkFilter) -> new ReaderFeed(
-                        new InputReader(table, layout, inputs, _ -> streams),
+                        new InputReader(table, layout, inputs, _ -> streams, options.spoolsOnlyCopy()),
                         options.isUnbounded() ? options.boundaries().createFilter(table, layout, chunkFilter) : null,
                         options.boundaries(),
                         chunkFilter),

@@ -63,6 +63,11 @@ final class ReaderFeed implements RowFeed {
     }
 
     @Override
+    public void consumeInput() {
+        reader.consumeInput();
+    }
+
+    @Override
     public long getBoundary() {
         if (filter != null) {
             return filter.getBoundary();

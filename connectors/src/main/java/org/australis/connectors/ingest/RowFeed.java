@@ -21,6 +21,9 @@ public interface RowFeed extends AutoCloseable {
     /** Returns the next rows, which may be none, and passes on the bad and late ones. */
     Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException;
 
+    /** Called just before returned rows are spooled. Until the first call, a pipe keeps them for the next run. */
+    default void consumeInput() {}
+
     /** Stops reading, and returns the rows that were read ahead of {@link #pollRows}. */
     default List<Batch> drainRows(Consumer<Rejection> rejections) throws InterruptedException {
         return List.of();

@@ -146,6 +146,26 @@ final class RowIntake implements ChunkFilter {
     }
 
     @Override
+    public @Nullable Rejection findStreamConflict(RowChunk chunk, int row) {
+        Batch rows = chunk.getRows();
+        // With --resume, a row of a committed span must not be fatal.
+        if (!options.streams().isEmpty()
+                || (options.skipsCommittedSpans() && !skipsBadRows)
+                || cutter.findCursor(rows, row) != null) {
+            return null;
+        }
+        String stream = getStreamName(rows, row);
+        try {
+            return recovery.isPassedByOtherRun(stream, rows.times()[row])
+                    ? chunk.createRejection(
+                            row, getColumnName(target.getTable().streamColumn()), describeLockedStream(stream))
+                    : null;
+        } catch (InterruptedException exception) {
+            throw convertInterruption(exception);
+        }
+    }
+
+    @Override
     public void storeClockRejections(List<Rejection> rejections) {
         skewFilter.storeClockRejections(rejections);
     }
@@ -154,7 +174,8 @@ final class RowIntake implements ChunkFilter {
         skewFilter.storeReadPosition(boundary);
     }
 
-    void addRows(Batch readRows) throws InterruptedException {
+    /** {@code inputConsumption} runs after every wait that precedes the write to the spool. */
+    void addRows(Batch readRows, Runnable inputConsumption) throws InterruptedException {
         if (readRows.isEmpty()) {
             return;
         }
@@ -167,10 +188,10 @@ final class RowIntake implements ChunkFilter {
         supersededRows.addSuppliedRows(readRows);
         if (tryResolveStreams(unresolvedBytes < MAX_UNRESOLVED_BYTES ? 0 : Long.MAX_VALUE)) {
             Batch rows = announceRows(removeLateRows(readRows));
-            spoolRows(rows);
+            spoolRows(rows, inputConsumption);
             sorter.addRows(repeatedRowFilter.removeRepeatedRows(rows));
         } else {
-            spoolRows(readRows);
+            spoolRows(readRows, inputConsumption);
             unresolvedRows.add(readRows);
             unresolvedBytes += readRows.estimateBytes();
         }
@@ -261,10 +282,14 @@ final class RowIntake implements ChunkFilter {
                             .toList(),
                     getStatusTimeoutNanos());
         } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
+            throw convertInterruption(exception);
         }
+    }
+
+    private static AustralisException convertInterruption(InterruptedException exception) {
+        Thread.currentThread().interrupt();
+        return new AustralisException(
+                AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
     }
 
     private void acquireStreams(List<StreamDescription> streams, long timeoutNanos) throws InterruptedException {
@@ -360,20 +385,25 @@ final class RowIntake implements ChunkFilter {
         }
         return chunk.rejectRows(getColumnName(target.getTable().streamColumn()), row -> {
             StreamDescription stream = target.getStream(cutter.readStreamValue(chunk.getRows(), row));
-            return lockedStreams.contains(stream)
-                    ? "another ingest on this machine is sending to stream '" + stream.name() + "'"
-                    : null;
+            return lockedStreams.contains(stream) ? describeLockedStream(stream.name()) : null;
         });
+    }
+
+    private static String describeLockedStream(String stream) {
+        return "another ingest on this machine is sending to stream '" + stream + "'";
     }
 
     private String getColumnName(int column) {
         return target.getTable().schema().getField(column).name();
     }
 
-    private void spoolRows(Batch rows) {
+    private void spoolRows(Batch rows, Runnable inputConsumption) {
         Batch newRows = spooledRowFilter.removeRepeatedRows(rows);
         if (!newRows.isEmpty()) {
             listNewStreams();
+        }
+        inputConsumption.run();
+        if (!newRows.isEmpty()) {
             source.holdRows(newRows);
         }
     }

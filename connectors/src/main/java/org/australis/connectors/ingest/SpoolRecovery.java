@@ -48,6 +48,7 @@ final class SpoolRecovery implements AutoCloseable {
     private final IngestProgress progress;
     private final Consumer<String> messages;
     private final StreamLocks locks;
+    private final ForeignStreams foreignStreams;
     private final LegacySpans legacySpans;
     private final boolean hasLegacyInput;
     private final RestoredStreams restoredStreams;
@@ -94,6 +95,7 @@ final class SpoolRecovery implements AutoCloseable {
         legacySpans.loadEnds();
         hasLegacyInput = hasLegacySpool || !legacySpans.isEmpty();
         locks = new StreamLocks(stateFiles, messages);
+        foreignStreams = new ForeignStreams(locks, boundaryFile);
         restoredStreams = new RestoredStreams(stateFiles);
     }
 
@@ -116,9 +118,21 @@ final class SpoolRecovery implements AutoCloseable {
         return locks.tryLockStream(stream);
     }
 
+    /**
+     * Waits until it can tell whether another run passes a row of {@code stream} at {@code time}. A run without a stream may be
+     * that run's successor, and a row before the sent boundary of its streams may be a repetition, so both give false.
+     */
+    boolean isPassedByOtherRun(String stream, long time) throws InterruptedException {
+        return !resumedStreams.isEmpty()
+                && !resumedStreams.contains(stream)
+                && !locks.tryLockStream(stream)
+                && resumedStreams.stream().anyMatch(ownStream -> findSentBoundary(ownStream) <= time)
+                && !foreignStreams.tryLockBefore(stream, time);
+    }
+
     /** Waits until no other run has one of {@code streams}, and opens their spools. */
     void acquireStreams(List<String> streams) throws InterruptedException {
-        boolean hasWaited = false;
+        boolean hasWaited = streams.stream().anyMatch(foreignStreams::wasContended);
         for (String stream : streams.stream().sorted().toList()) {
             if (!locks.tryLockStream(stream)) {
                 locks.waitForLock(stream);

@@ -123,7 +123,7 @@ final class StreamPump {
         List<Rejection> rejections = new ArrayList<>();
         Batch rows = feed.pollRows(timeoutNanos, rejections::add);
         if (rejections.isEmpty() || log.skipsRows() || hasSpool) {
-            intake.addRows(rows);
+            intake.addRows(rows, feed::consumeInput);
         }
         if (!rejections.isEmpty() && !log.skipsRows() && options.spoolsOnlyCopy()) {
             spoolRemainingRows(feed, rejections);
@@ -143,7 +143,7 @@ final class StreamPump {
 
     private void spoolRemainingRows(RowFeed feed, List<Rejection> rejections) throws InterruptedException {
         for (Batch rows : feed.drainRows(rejections::add)) {
-            intake.addRows(rows);
+            intake.addRows(rows, feed::consumeInput);
         }
     }
 

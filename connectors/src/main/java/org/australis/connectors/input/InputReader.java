@@ -38,6 +38,19 @@ public final class InputReader implements AutoCloseable {
     /** Starts reading. {@code assigners} returns the assigner for the input with a given index. */
     public InputReader(
             TableDefinition table, InputLayout layout, List<Input> inputs, IntFunction<StreamAssigner> assigners) {
+        this(table, layout, inputs, assigners, false);
+    }
+
+    /** With {@code defersConsumption}, rows stay in a pipe until {@link #consumeInput}, and {@link #pollChunk} needs a short timeout until then. */
+    public InputReader(
+            TableDefinition table,
+            InputLayout layout,
+            List<Input> inputs,
+            IntFunction<StreamAssigner> assigners,
+            boolean defersConsumption) {
+        if (defersConsumption) {
+            activity.deferral.beginDeferral();
+        }
         thread = Thread.ofPlatform()
                 .daemon()
                 .name("input-reader")
@@ -46,6 +59,10 @@ public final class InputReader implements AutoCloseable {
 
     /** Returns the next chunk, or null after the timeout or at the end. An error of a whole input is thrown. */
     public @Nullable RowChunk pollChunk(long timeoutNanos) throws InterruptedException {
+        if (activity.deferral.isReaderWaiting() && chunks.isEmpty()) {
+            // The pending bytes have had no row to spool.
+            activity.deferral.consumePendingBytes();
+        }
         CompletableFuture<Optional<RowChunk>> next = ended ? null : chunks.poll(timeoutNanos, TimeUnit.NANOSECONDS);
         if (next == null) {
             return null;
@@ -62,12 +79,18 @@ public final class InputReader implements AutoCloseable {
     /** Returns the same number for as long as no input arrives and no chunk is queued, and otherwise {@link ReadActivity#BUSY}. */
     public long getIdlePeriod() {
         long period = activity.getIdlePeriod();
-        return chunks.isEmpty() ? period : ReadActivity.BUSY;
+        return chunks.isEmpty() && !activity.deferral.isPending() ? period : ReadActivity.BUSY;
+    }
+
+    /** Removes the lines that were read from their pipe, as each later read does by itself. */
+    public void consumeInput() {
+        activity.deferral.endDeferral();
     }
 
     /** Stops reading, and returns the chunks of everything that was read ahead. */
     public List<RowChunk> drainChunks() throws InterruptedException {
         activity.stopReading();
+        consumeInput();
         long timeoutNanos = activity.isStoppable() ? Long.MAX_VALUE : BLOCKED_READ_TIMEOUT_NANOS;
         List<RowChunk> remainingChunks = new ArrayList<>();
         try {

@@ -43,6 +43,9 @@ public final class PipeLineStream extends InputStream {
 
     @Override
     public int available() throws IOException {
+        if (activity.deferral.isPending()) {
+            return 0;
+        }
         if (start == end) {
             peekLines();
         }
@@ -57,6 +60,7 @@ public final class PipeLineStream extends InputStream {
     /** Only a line that exceeds {@code length} is returned in parts. */
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
+        activity.deferral.waitForConsumption();
         for (long backoffNanos = MIN_BACKOFF_NANOS; ; backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS)) {
             activity.requireNotStopped();
             if (Thread.currentThread().isInterrupted()) {
@@ -66,9 +70,13 @@ public final class PipeLineStream extends InputStream {
                 int limit = Math.min(end, start + length);
                 int linesEnd = limit == end ? end : findLinesEnd(limit);
                 int expectedCount = (linesEnd > start ? linesEnd : limit) - start;
-                int byteCount = pipe.readBytes(buffer, offset, expectedCount);
-                // A short read means that another process has consumed the peeked bytes.
-                start = byteCount == expectedCount ? start + byteCount : end;
+                int peekedStart = start;
+                if (activity.deferral.tryDeferConsumption(
+                        () -> consumeBytes(new byte[expectedCount], 0, expectedCount))) {
+                    System.arraycopy(peekedBytes, peekedStart, buffer, offset, expectedCount);
+                    return expectedCount;
+                }
+                int byteCount = consumeBytes(buffer, offset, expectedCount);
                 if (byteCount > 0 || length == 0) {
                     return byteCount;
                 }
@@ -84,7 +92,16 @@ public final class PipeLineStream extends InputStream {
 
     @Override
     public void close() throws IOException {
-        pipe.close();
+        try (pipe) {
+            activity.deferral.consumePendingBytes();
+        }
+    }
+
+    private int consumeBytes(byte[] buffer, int offset, int expectedCount) throws IOException {
+        int byteCount = pipe.readBytes(buffer, offset, expectedCount);
+        // A short read means that another process has consumed the peeked bytes.
+        start = byteCount == expectedCount ? start + byteCount : end;
+        return byteCount;
     }
 
     /** An incomplete line is consumed only if no writer could complete it otherwise. */

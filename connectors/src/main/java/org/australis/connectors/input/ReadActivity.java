@@ -8,6 +8,8 @@ public final class ReadActivity {
     /** What {@link #getIdlePeriod} returns while a thread is busy. */
     public static final long BUSY = -1;
 
+    final ReadDeferral deferral = new ReadDeferral();
+
     private int busyThreadCount = 1;
     private long wakeCount;
     private volatile boolean isStopped;
