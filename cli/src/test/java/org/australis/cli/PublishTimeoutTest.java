@@ -3,9 +3,11 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -29,10 +31,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code publish} that is stopped before its first record, or suspended until Kafka has aborted its transaction. */
 @Timeout(120)
 class PublishTimeoutTest extends SingleNodeFixture {
+
     private static final AtomicBoolean HAS_OUTPUT = new AtomicBoolean();
     private static final AtomicReference<Callable<?>> SUSPENSION = new AtomicReference<>();
     private static KafkaBroker broker;
@@ -197,6 +201,56 @@ class PublishTimeoutTest extends SingleNodeFixture {
         assertThat(runCommand(command).assertSuccess().errors()).contains("published 1 records");
     }
 
+    @Test
+    void aTransactionWhoseMarkersKafkaHasLostIsAborted() throws Exception {
+        assertPublishedAfterLostMarkers("hanging", Map.of("hanging", 1, "hanging.australis-state", 3));
+    }
+
+    @Test
+    @ExpectedToFail(value = "N424", withExceptions = AssertionError.class)
+    void aTransactionThatLacksOnlyTheMarkerOfItsStateIsCommitted() throws Exception {
+        assertPublishedAfterLostMarkers("partial", Map.of("partial.australis-state", 3));
+    }
+
+    /** Truncates the log of each topic to its first batches, which removes the commit marker of the row's transaction. */
+    private static void assertPublishedAfterLostMarkers(String name, Map<String, Integer> batchCountsByTopic)
+            throws Exception {
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+        runCommand("ingest", name, writeFile("1,1,10"), "--close").assertSuccess();
+        Object[] command = {
+            "publish",
+            name + "_rows",
+            "--topic",
+            name,
+            "--transactional-id",
+            name,
+            "--kafka-config",
+            broker.getConfigFile()
+        };
+        runCommand(command).assertSuccess();
+        waitForState(name, TransactionState.COMPLETE_COMMIT);
+        broker.close();
+        for (Map.Entry<String, Integer> entry : batchCountsByTopic.entrySet()) {
+            Path log = directory.resolve("kafka/data/" + entry.getKey() + "-0/" + "0".repeat(20) + ".log");
+            ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(log));
+            int size = 0;
+            for (int batch = 0; batch < entry.getValue(); batch++) {
+                size += Long.BYTES + Integer.BYTES + bytes.getInt(size + Long.BYTES);
+            }
+            Files.write(log, Arrays.copyOf(bytes.array(), size));
+        }
+        broker.crashAndRestart();
+        runCommand(command).assertSuccess();
+        try (KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
+            int recordCount = 0;
+            while (recordCount == 0) {
+                recordCount = consumer.poll(Duration.ofMillis(100)).count();
+            }
+            assertThat(recordCount).isOne();
+        }
+    }
+
     private static CommandResult publishRow(String name) throws Exception {
         createTable(name, 1);
         broker.createTopic(name, 1);
@@ -210,6 +264,11 @@ class PublishTimeoutTest extends SingleNodeFixture {
     }
 
     private static TransactionState waitForAbort(String transactionalId) throws Exception {
+        return waitForState(transactionalId, TransactionState.COMPLETE_ABORT);
+    }
+
+    private static TransactionState waitForState(String transactionalId, TransactionState expectedState)
+            throws Exception {
         try (Admin admin = broker.createAdmin()) {
             TransactionState state;
             do {
@@ -218,7 +277,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
                         .description(transactionalId)
                         .get()
                         .state();
-            } while (state != TransactionState.COMPLETE_ABORT);
+            } while (state != expectedState);
             return state;
         }
     }

@@ -32,6 +32,7 @@ final class StateTopic {
     private static final int PART_BYTES = 512 << 10;
 
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(3);
 
     private final KafkaOutput output;
     private final TopicPartition partition;
@@ -63,11 +64,19 @@ final class StateTopic {
         isInitial = false;
         List<ByteArrayOutputStream> entries = new ArrayList<>();
         try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
-            TopicConsumer.listPartitions(consumer, output.topic());
+            List<TopicPartition> outputPartitions = TopicConsumer.listPartitions(consumer, output.topic());
             long endOffset = prepareTopic();
             consumer.assign(List.of(partition));
             consumer.seekToBeginning(List.of(partition));
+            long checkNanos = System.nanoTime();
             while (consumer.position(partition) < endOffset) {
+                if (System.nanoTime() - checkNanos >= CHECK_INTERVAL.toNanos()) {
+                    if (HangingTransactions.tryAbortTransaction(output, partition, outputPartitions)) {
+                        messages.accept(
+                                "aborted a transaction that Kafka had left open; its records are published again");
+                    }
+                    checkNanos = System.nanoTime();
+                }
                 for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
                     addEntry(record, entries);
                 }
