@@ -235,7 +235,7 @@ final class KafkaFeed implements RowFeed {
         if (input.boundaries().maxLag() != null && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
             long clockBoundary = input.boundaries().computeClockBoundary();
             Map<TopicPartition, Long> offsets = probe.probeHighWatermarks(readers.keySet());
-            if (!offsets.isEmpty() && outages.recordAnswer(System.nanoTime())) {
+            if (!offsets.isEmpty() && probe.canReplicateRecords() && outages.recordAnswer(System.nanoTime())) {
                 offsets.forEach((partition, offset) -> needsCommit |=
                         Objects.requireNonNull(readers.get(partition)).offerClockBoundary(offset, clockBoundary));
             }

@@ -1,6 +1,7 @@
 package org.australis.connectors.kafka;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,13 +10,23 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** Asks the brokers for what a consumer of committed records, with its cached metadata, cannot see. */
 final class TopicProbe implements AutoCloseable {
@@ -44,6 +55,73 @@ final class TopicProbe implements AutoCloseable {
                 waitForResult(requestOffsets(partitions, options)).orElse(Map.of());
         reportReachability(!offsets.isEmpty());
         return offsets;
+    }
+
+    /**
+     * Returns whether new records can reach the high watermarks. Those stand still while an in-sync replica is down, or a
+     * partition has fewer than {@code min.insync.replicas}, although its leader answers.
+     */
+    boolean canReplicateRecords() throws InterruptedException {
+        int timeoutMillis = (int) TIMEOUT.toMillis();
+        TopicDescription topic = waitForResult(admin.describeTopics(
+                                List.of(input.topic()), new DescribeTopicsOptions().timeoutMs(timeoutMillis))
+                        .allTopicNames())
+                .orElse(Map.of())
+                .get(input.topic());
+        if (topic == null) {
+            return false;
+        }
+        Map<Integer, KafkaFuture<?>> requestsByFollower = new HashMap<>();
+        int minInSyncCount = Integer.MAX_VALUE;
+        for (TopicPartitionInfo partition : topic.partitions()) {
+            if (partition.isr().size() < partition.replicas().size()) {
+                minInSyncCount = Math.min(minInSyncCount, partition.isr().size());
+            }
+            for (Node broker : partition.isr()) {
+                if (!broker.equals(partition.leader()) && !requestsByFollower.containsKey(broker.id())) {
+                    // This request can name a broker, and needs only the permission to read the topic.
+                    requestsByFollower.put(
+                            broker.id(),
+                            admin.describeProducers(
+                                            List.of(new TopicPartition(input.topic(), partition.partition())),
+                                            new DescribeProducersOptions()
+                                                    .brokerId(broker.id())
+                                                    .timeoutMs(timeoutMillis))
+                                    .all());
+                }
+            }
+        }
+        for (KafkaFuture<?> request : requestsByFollower.values()) {
+            if (!isAnswered(request)) {
+                return false;
+            }
+        }
+        return minInSyncCount == Integer.MAX_VALUE || hasEnoughReplicas(minInSyncCount);
+    }
+
+    /** Returns true if the brokers do not disclose {@code min.insync.replicas}. */
+    private boolean hasEnoughReplicas(int inSyncCount) throws InterruptedException {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, input.topic());
+        KafkaFuture<Boolean> request = admin.describeConfigs(
+                        List.of(resource), new DescribeConfigsOptions().timeoutMs((int) TIMEOUT.toMillis()))
+                .all()
+                .thenApply(configs -> inSyncCount
+                        >= Integer.parseInt(Objects.requireNonNull(configs.get(resource))
+                                .get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
+                                .value()));
+        return isAnswered(request)
+                && (request.isCompletedExceptionally() || waitForResult(request).orElseThrow());
+    }
+
+    /** A refusal is an answer too. */
+    private static boolean isAnswered(KafkaFuture<?> request) throws InterruptedException {
+        try {
+            request.get();
+            return true;
+        } catch (ExecutionException exception) {
+            return !(exception.getCause() instanceof TimeoutException
+                    || exception.getCause() instanceof DisconnectException);
+        }
     }
 
     /** Prints a message if it has changed. */
