@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.connectors.ingest.BoundaryOptions;
+import org.australis.connectors.ingest.FileIdentity;
 import org.australis.connectors.ingest.Ingest;
 import org.australis.connectors.ingest.IngestOptions;
 import org.australis.connectors.ingest.StreamSelection;
@@ -148,6 +149,8 @@ final class IngestCommand implements Callable<Integer> {
         List<Input> inputs = follow && !paths.contains(InputFiles.STANDARD_INPUT)
                 ? List.of(Input.fromGrowingFile(paths.getFirst()))
                 : InputFiles.createIngestInputs(paths);
+        FileIdentity followedFile =
+                options.mode() == IngestOptions.Mode.FOLLOWED_FILE ? FileIdentity.readIdentity(paths.getFirst()) : null;
         // Live input may not repeat the rows that earlier runs have rejected.
         OpenOption[] rejectsOptions = options.mode() != IngestOptions.Mode.FILES
                 ? new OpenOption[] {StandardOpenOption.CREATE, StandardOpenOption.APPEND}
@@ -167,6 +170,8 @@ final class IngestCommand implements Callable<Integer> {
                 try (SocketListener listener = listen.bindListener(messages::println)) {
                     ingest.sendInputs(List.of(listener.toInput()), rejections);
                 }
+            } else if (followedFile != null) {
+                ingest.followFile(paths.getFirst(), followedFile, rejections);
             } else {
                 ingest.sendInputs(inputs, rejections);
             }

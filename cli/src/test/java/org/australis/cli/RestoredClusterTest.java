@@ -69,6 +69,45 @@ class RestoredClusterTest extends SingleNodeFixture {
     }
 
     @Test
+    void theBlockOfARotationIsFilledOnlyByBothFiles() throws Exception {
+        createTable("divided", 1);
+        Path file = Files.writeString(directory.resolve("divided.csv"), formatRows("1,1,10") + formatMarker(2));
+        Path rotatedFile = directory.resolve("divided.1");
+        try (CommandProcess agent = SpooledRowsTest.startFollowing("divided", file, "--marker=#end")) {
+            restartNode(this::saveCopy);
+            appendText(Files.move(file, rotatedFile), formatTime(2.5) + ",1,25\n" + formatTime(4) + ",1,40\n");
+            Files.writeString(file, formatRows("3,1,30", "4.5,1,45") + formatMarker(5));
+            assertThat(agent.waitForExit()).isOne();
+        }
+        runWithInput(Files.readString(file), "ingest", "divided", "--marker=#end")
+                .assertSuccess();
+        restartNode(this::restoreCopy);
+        for (Path part : List.of(rotatedFile, file)) {
+            runCommand("ingest", "divided", part, "--marker=#end", "--resume").assertSuccess();
+        }
+        runCommand("ingest", "divided", file, rotatedFile, "--marker=#end", "--resume", "--close")
+                .assertSuccess();
+        assertThat(readRecord("divided")).isEqualTo("1,11,10 1,11,25 1,11,30 1,11,40 1,11,45");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"skip", "fail"})
+    void aLateRowOfLiveInputDoesNotCloseAHole(String policy) throws Exception {
+        String table = "late_" + policy;
+        Path file = ingestAndRestore(table);
+        runWithInput(
+                        formatRows("6,1,60", "2.5,1,25") + formatMarker(7),
+                        "ingest",
+                        table,
+                        "--marker=#end",
+                        "--on-error=" + policy)
+                .assertSuccess();
+        runCommand("ingest", table, file, "--marker=#end", "--resume", "--all-streams", "--close")
+                .assertSuccess();
+        assertThat(readRecord(table)).isEqualTo("1,11,10 1,11,30 1,11,40 1,11,60");
+    }
+
+    @Test
     void aMarkerDoesNotDeclareTheLostSpanAfterItEmpty() throws Exception {
         ingestAndRestore("marked");
         String input = formatRows() + formatMarker(3) + formatTime(6) + ",1,60\n";

@@ -155,10 +155,9 @@ class SourceOutageTest extends SingleNodeFixture {
         try (CommandProcess agent =
                 startCommand("ingest", "joined", pipe, "--follow", "--columns=n,ts", "--on-error=skip")) {
             appendText(pipe, "30," + formatTime(3) + "\n4");
-            agent.waitForOutput("line terminator|(?s)rows read 1.*rows read 1");
+            agent.waitForOutput("line 2: a writer's last line has no line terminator");
             appendText(pipe, "41," + formatTime(4) + "\n60," + formatTime(6) + "\n");
             assertThat(readRecordUntil("joined", 5)).isEqualTo("1,11,30 1,11,41");
-            assertThat(agent.readOutput()).contains("line 2: a writer's last line has no line terminator");
         }
     }
 

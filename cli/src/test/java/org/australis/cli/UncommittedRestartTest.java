@@ -79,7 +79,9 @@ class UncommittedRestartTest {
                             InetAddress.getLoopbackAddress(),
                             Integer.parseInt(agent.waitForOutput("listening on \\S+:(\\d+)\n")
                                     .group(1)))) {
-                agent.waitForOutput("(?s)(rows read 0.*){3}");
+                agent.waitForOutput("rows read 0");
+                // The first status takes seconds without the voter.
+                Thread.sleep(3_000);
                 stopNode(member);
                 sender.getOutputStream().write("ts\n2026-01-04\n".getBytes(StandardCharsets.UTF_8));
                 assertThat(agent.waitForOutput("rows read 1|(?<! s,) retrying").group())

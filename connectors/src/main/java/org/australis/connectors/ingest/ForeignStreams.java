@@ -1,8 +1,8 @@
 package org.australis.connectors.ingest;
 
 import java.util.HashSet;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import org.australis.core.time.Timestamps;
 
 /** Follows the boundaries of the streams that other runs of this machine have locked. */

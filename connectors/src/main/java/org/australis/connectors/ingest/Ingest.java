@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
@@ -15,6 +16,7 @@ import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.RejectionLog;
+import org.australis.connectors.input.ReplacedFileException;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -52,9 +54,46 @@ public final class Ingest {
             loadReferenceTable(inputs, createLayout(), rejections);
             return;
         }
+        sendLazyInputs(() -> inputs, rejections);
+    }
+
+    /** Follows the regular file {@code path} until it is replaced. {@code initialFile} had that path before any wait for the cluster. */
+    public void followFile(Path path, FileIdentity initialFile, RejectionLog rejections)
+            throws IOException, InterruptedException {
+        FollowedFiles files = new FollowedFiles(path, initialFile, createStateFiles(), formatInputKey(), messages);
+        while (true) {
+            try {
+                sendLazyInputs(() -> List.of(files.openNextFile()), rejections);
+            } catch (ReplacedFileException exception) {
+                // Only a spool keeps the rows that wait for a boundary.
+                boolean continuesWithNextFile = files.isOpenFileRenamed() && options.writesSpool();
+                files.releaseOpenFile();
+                if (!continuesWithNextFile) {
+                    throw exception;
+                }
+            } catch (AustralisException exception) {
+                // An editor may rename the file that it corrects.
+                if (INPUT_ERROR_CODES.contains(exception.code()) && !files.isOpenFileRenamed()) {
+                    files.releaseOpenFile();
+                }
+                throw exception;
+            }
+        }
+    }
+
+    private StateFiles createStateFiles() {
+        return new StateFiles(options, target.getTable().name(), String.valueOf(target.getCreationTime()), messages);
+    }
+
+    private String formatInputKey() {
+        return options.inputId() + " " + options.streams();
+    }
+
+    /** {@code inputs} is called once the earlier runs of the input have ended. */
+    private void sendLazyInputs(Supplier<List<Input>> inputs, RejectionLog rejections) throws InterruptedException {
         sendFeed(
                 (table, layout, streams, chunkFilter) -> new ReaderFeed(
-                        new InputReader(table, layout, inputs, _ -> streams, options.spoolsOnlyCopy()),
+                        new InputReader(table, layout, inputs.get(), _ -> streams, options.spoolsOnlyCopy()),
                         options.isUnbounded() ? options.boundaries().createFilter(table, layout, chunkFilter) : null,
                         options.boundaries(),
                         chunkFilter),
@@ -99,7 +138,7 @@ public final class Ingest {
         Path root = options.spoolRoot();
         String table = target.getTable().name();
         RunDirectory directory = options.writesSpool() ? RunDirectory.selectNew(root, table) : null;
-        StateFiles stateFiles = new StateFiles(options, table, String.valueOf(target.getCreationTime()), messages);
+        StateFiles stateFiles = createStateFiles();
         BoundaryFile boundaryFile = new BoundaryFile(stateFiles);
         AcknowledgedBoundary acknowledged = new AcknowledgedBoundary(boundaryFile);
         try (IngestProgress progress = new IngestProgress(
@@ -124,6 +163,7 @@ public final class Ingest {
                     directory,
                     skewFilter,
                     new InputOverlaps(stateFiles),
+                    new SharedSpans(stateFiles),
                     rejections.skipsRows());
             StreamPump pump = new StreamPump(target, options, source, progress, recovery, intake, acknowledged);
             try {
@@ -135,7 +175,7 @@ public final class Ingest {
                 // With --resume, a row of a committed span must not be fatal.
                 boolean usesReadPosition =
                         options.followsFileWithClock() && (rejections.skipsRows() || !options.skipsCommittedSpans());
-                skewFilter.loadState(usesReadPosition ? options.inputId() + " " + options.streams() : null);
+                skewFilter.loadState(usesReadPosition ? formatInputKey() : null);
                 if (repeatsRejections) {
                     rejections.loadEarlierRejections();
                 }
@@ -151,7 +191,7 @@ public final class Ingest {
                         + " of the table's " + target.getStreamCount() + " streams" + progress.describeSkippedRows());
             } catch (RuntimeException exception) {
                 if (exception instanceof AustralisException error && INPUT_ERROR_CODES.contains(error.code())) {
-                    intake.storeFailure(error.code());
+                    intake.storeFailure(error);
                 }
                 if (progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS)) {
                     acknowledged.removeIntents();

@@ -17,6 +17,7 @@ import org.australis.client.source.PauseHandler;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Hole;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +153,12 @@ final class IngestProgress implements AutoCloseable {
             queuedMessages.add(message);
             newHoles.add(hole);
         }
+    }
+
+    void reportSharedSpan(Span span) {
+        messages.accept(
+                "the rows before " + Timestamps.format(span.to())
+                        + " are divided between this input and another, as by a rotation. To send them, pass both files to one command");
     }
 
     /** Returns a reported hole that this method has not returned yet, or null. */

@@ -45,7 +45,11 @@ final class RecoveredSpool {
     void markCorrected() {
         RunDirectory.InputState state = Objects.requireNonNull(inputState);
         inputState = new RunDirectory.InputState(
-                state.firstRowTime(), state.hasMarkers(), RunDirectory.Failure.CORRECTED, state.pipeId());
+                state.firstRowTime(),
+                state.firstRowHash(),
+                state.hasMarkers(),
+                RunDirectory.Failure.CORRECTED,
+                state.pipeId());
         directory.storeInputState(inputState);
     }
 

@@ -33,6 +33,10 @@ final class RepeatedRowFilter {
         return newRowCount == rows.rowCount() ? rows : rows.gather(newRows, newRowCount);
     }
 
+    static long hashFirstRow(Batch rows) {
+        return hashRows(rows.copyRange(0, 1))[0];
+    }
+
     private static long[] hashRows(Batch rows) {
         return RowHash.hashKeys(
                 rows, IntStream.range(0, rows.columns().length).boxed().toList());

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.australis.client.Source;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
+import org.australis.connectors.input.ReplacedFileException;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.RowSorter;
 import org.australis.connectors.input.StreamAssigner;
@@ -62,7 +64,14 @@ final class RowIntake implements ChunkFilter {
     /** A repetition of the input begins with this row, once the stored rejections are applied. */
     private InputOverlaps.@Nullable FirstRow firstAcceptedRow;
 
+    private long firstAcceptedRowHash;
     private final InputOverlaps overlaps;
+    private final SharedSpans sharedSpans;
+
+    /** The resume boundary of each stream whose held rows were taken. */
+    private final Map<String, Long> recoveredBoundaries = new HashMap<>();
+
+    private boolean hasInputEnded;
     /** Earlier runs have merged this input with rows of its predecessor before this time. */
     private long earlierOverlapEnd = Timestamps.BEGINNING;
 
@@ -85,6 +94,7 @@ final class RowIntake implements ChunkFilter {
             @Nullable RunDirectory directory,
             ClockSkewFilter skewFilter,
             InputOverlaps overlaps,
+            SharedSpans sharedSpans,
             boolean skipsBadRows) {
         this.target = target;
         this.options = options;
@@ -94,6 +104,7 @@ final class RowIntake implements ChunkFilter {
         this.directory = directory;
         this.skewFilter = skewFilter;
         this.overlaps = overlaps;
+        this.sharedSpans = sharedSpans;
         this.skipsBadRows = skipsBadRows;
         mayLackSelectedStreams =
                 target.hasStartedOffline() && !options.streams().isEmpty();
@@ -135,6 +146,9 @@ final class RowIntake implements ChunkFilter {
         if (!rows.isEmpty() && firstRowTime == Timestamps.END) {
             firstRowTime = rows.times()[0];
         }
+        if (isFileOrPipe()) {
+            sharedSpans.recordChunk(chunk);
+        }
         if (!mayRejectLateRows()) {
             return chunk;
         }
@@ -142,7 +156,7 @@ final class RowIntake implements ChunkFilter {
         if (isSocket() && resolver.hasAcquiredStreams()) {
             chunk = rejectLockedRows(chunk);
         }
-        return mayHaveUnreadLateRows() ? rejectLateRows(chunk) : chunk;
+        return mayHaveUnreadLateRows() || hasMissingSpans() ? rejectLateRows(chunk) : chunk;
     }
 
     @Override
@@ -203,7 +217,7 @@ final class RowIntake implements ChunkFilter {
         if (unrecoveredStreams.isEmpty() || (!hasNewRows && boundary < recovery.findHeldStart())) {
             return;
         }
-        if (options.mode() == IngestOptions.Mode.FILES || options.isPipeOrFollowedFile()) {
+        if (isFileOrPipe()) {
             recovery.markCorrectedSpools(firstRowTime);
         }
         takeHeldRows();
@@ -215,6 +229,21 @@ final class RowIntake implements ChunkFilter {
         if (options.finalBoundary() > recovery.findHeldStart() || !recovery.hasIncompleteBlock()) {
             takeHeldRows();
         }
+    }
+
+    /** Declares that the input ends after its last row, or at {@code boundary} if that is later. Every stream has its status. */
+    void endInput(long boundary) {
+        cutter.endInput(boundary);
+        if (!hasInputEnded && hasMissingSpans()) {
+            for (Span span : sharedSpans.listIncompleteSpans(cutter.listCursors().stream()
+                    .map(cursor -> cursor.stream.name())
+                    .toList())) {
+                if (cutter.excludeMissingSpan(span)) {
+                    progress.reportSharedSpan(span);
+                }
+            }
+        }
+        hasInputEnded = true;
     }
 
     private void takeHeldRows() {
@@ -246,8 +275,10 @@ final class RowIntake implements ChunkFilter {
     }
 
     /** Tells the next run how to treat the held rows of this one, which ends with an error of its input. */
-    void storeFailure(AustralisException.Code code) {
-        if (code == AustralisException.Code.CONFLICT && !continuesInput()) {
+    void storeFailure(AustralisException error) {
+        if (error instanceof ReplacedFileException) {
+            storeInputState(RunDirectory.Failure.ROTATED);
+        } else if (error.code() == AustralisException.Code.CONFLICT && !continuesInput()) {
             storeInputState(RunDirectory.Failure.CONFLICT);
         } else if (!isSocket()) {
             storeInputState(RunDirectory.Failure.BAD_INPUT);
@@ -319,6 +350,7 @@ final class RowIntake implements ChunkFilter {
     }
 
     private void identifyInput(Batch firstRows) {
+        firstAcceptedRowHash = RepeatedRowFilter.hashFirstRow(firstRows);
         firstAcceptedRow =
                 new InputOverlaps.FirstRow(firstRows.times()[0], String.valueOf(cutter.readStreamValue(firstRows, 0)));
         if (options.isPipeOrFollowedFile()) {
@@ -332,9 +364,13 @@ final class RowIntake implements ChunkFilter {
     private void storeOverlap() {
         if (firstAcceptedRow != null
                 && recoveredRowsEnd > storedOverlapEnd
-                && options.isPipeOrFollowedFile()
-                && continuesInput()) {
-            overlaps.storeOverlapEnd(firstAcceptedRow, recoveredRowsEnd);
+                && isFileOrPipe()
+                && (continuesInput() || recovery.followsRotation(firstAcceptedRowHash))) {
+            if (options.isPipeOrFollowedFile()) {
+                overlaps.storeOverlapEnd(firstAcceptedRow, recoveredRowsEnd);
+            }
+            long sharedStart = Collections.max(recoveredBoundaries.values());
+            sharedSpans.storeSpan(new Span(sharedStart, recoveredRowsEnd), recoveredBoundaries.keySet());
             storedOverlapEnd = recoveredRowsEnd;
         }
     }
@@ -410,7 +446,7 @@ final class RowIntake implements ChunkFilter {
 
     /** Removes the late rows that have passed {@link #filterChunk} while a stream had no status. */
     private Batch removeLateRows(Batch rows) {
-        if (!mayRejectLateRows() || !mayHaveUnreadLateRows()) {
+        if (!(mayRejectLateRows() && mayHaveUnreadLateRows()) && !hasMissingSpans()) {
             return rows;
         }
         IntArrayList timelyIndexes = new IntArrayList();
@@ -437,6 +473,10 @@ final class RowIntake implements ChunkFilter {
         return isSocket() || (skipsBadRows && options.isPipeOrFollowedFile());
     }
 
+    private boolean isFileOrPipe() {
+        return options.mode() == IngestOptions.Mode.FILES || options.isPipeOrFollowedFile();
+    }
+
     private boolean isSocket() {
         return options.mode() == IngestOptions.Mode.UNREPEATABLE;
     }
@@ -449,6 +489,7 @@ final class RowIntake implements ChunkFilter {
         if (directory != null && firstAcceptedRow != null) {
             RunDirectory.InputState state = new RunDirectory.InputState(
                     firstAcceptedRow.time(),
+                    firstAcceptedRowHash,
                     InputLayout.fromOptions(target.getTable(), options.layoutOptions())
                                     .marker()
                             != null,
@@ -482,7 +523,14 @@ final class RowIntake implements ChunkFilter {
      */
     private @Nullable String describeLateRow(StreamCursor cursor, long time) {
         ResumePoint point = cursor.resumePoint;
-        if (time >= point.boundary() || point.abandonedSpans().contains(time, point.boundary())) {
+        long holeEnd = findPrecedingHoleEnd(point, time);
+        if (time < holeEnd) {
+            return DisorderFilter.describeBoundaryViolation(time, holeEnd, "an earlier run");
+        }
+        if (!mayRejectLateRows()
+                || !mayHaveUnreadLateRows()
+                || time >= point.boundary()
+                || point.abandonedSpans().contains(time, point.boundary())) {
             return null;
         }
         if (!continuesInput()
@@ -493,6 +541,31 @@ final class RowIntake implements ChunkFilter {
         }
         boolean isLate = point.isPresent(time) ? skipsBadRows && !options.skipsCommittedSpans() : isSocket();
         return isLate ? DisorderFilter.describeBoundaryViolation(time, point.boundary(), "an earlier run") : null;
+    }
+
+    /**
+     * Returns the end of the hole at {@code time} if this live input begins after it, or else BEGINNING. Such a row would declare the rest of
+     * the hole empty.
+     */
+    private long findPrecedingHoleEnd(ResumePoint point, long time) {
+        if (!options.isPipeOrFollowedFile()
+                || time >= point.sentEnd()
+                || point.isPresent(time)
+                || point.isAbandoned(time)) {
+            return Timestamps.BEGINNING;
+        }
+        if (recovery.continuesPipe() && time < point.boundary()) {
+            return point.boundary();
+        }
+        long holeEnd =
+                point.presentSpans().findGaps(time, point.sentEnd()).getFirst().to();
+        // Without a spool, a kill leaves a hole that the repeated input must fill, although its first row may be later.
+        return options.writesSpool() && holeEnd <= firstRowTime ? holeEnd : Timestamps.BEGINNING;
+    }
+
+    private boolean hasMissingSpans() {
+        return cutter.listCursors().stream()
+                .anyMatch(cursor -> !cursor.listMissingSpans().isEmpty());
     }
 
     /** Without a status, the stored boundary applies, since a later run would ignore a spooled row before it. */
@@ -525,16 +598,20 @@ final class RowIntake implements ChunkFilter {
         for (StreamCursor cursor : cutter.listCursors()) {
             SpoolRecovery.HeldRows rows = unresolvedHeldRows.remove(cursor.stream.name());
             if (rows != null) {
-                sortHeldRows(cursor.resumePoint, rows);
+                sortHeldRows(cursor, rows);
             }
         }
         storeOverlap();
     }
 
-    private void sortHeldRows(ResumePoint point, SpoolRecovery.HeldRows held) {
+    private void sortHeldRows(StreamCursor cursor, SpoolRecovery.HeldRows held) {
+        ResumePoint point = cursor.resumePoint;
         Batch heldRows = held.rows();
         Batch newRows = heldRows.slice(point.boundary(), Timestamps.END);
         sorter.addRows(newRows);
+        if (!newRows.isEmpty()) {
+            recoveredBoundaries.put(cursor.stream.name(), point.boundary());
+        }
         repeatedRowFilter.addRecoveredRows(held.repeatableRows().slice(point.boundary(), Timestamps.END));
         recoveredRowsEnd = Arrays.stream(newRows.times(), 0, newRows.rowCount())
                 .map(time -> time + 1)

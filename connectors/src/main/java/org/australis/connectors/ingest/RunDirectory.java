@@ -39,12 +39,15 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
         /** Was BAD_INPUT, until a later run began to repeat the input. */
         CORRECTED,
         /** The input contradicted a committed span, so it must add nothing. */
-        CONFLICT
+        CONFLICT,
+        /** The followed file was replaced. Its rows are valid. */
+        ROTATED
     }
 
     /** {@code firstRowTime}, in input order, tells a later run whether its own input repeats or continues this one. {@code pipeId} is that of an anonymous pipe. */
     record InputState(
             long firstRowTime,
+            long firstRowHash,
             boolean hasMarkers,
             Failure failure,
             @Nullable String pipeId) {}

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
@@ -31,6 +32,7 @@ final class SegmentCutter {
     private long minInputStart = Timestamps.BEGINNING;
     private long inputRowsEnd = Timestamps.BEGINNING;
     private long inputEnd = Timestamps.END;
+    private boolean mayHaveExcludedRows;
 
     /**
      * All rows of {@code streams} in {@code [from, to)}.
@@ -121,8 +123,27 @@ final class SegmentCutter {
         inputEnd = Math.max(boundary, inputRowsEnd);
     }
 
+    /** Omits the missing parts of {@code span} and their rows from all segments, and returns whether there are any. */
+    boolean excludeMissingSpan(Span span) {
+        boolean isMissing = false;
+        for (StreamCursor cursor : cursorsByValue.values()) {
+            isMissing |= cursor.excludeMissingSpan(span);
+        }
+        mayHaveExcludedRows |= isMissing;
+        return isMissing;
+    }
+
+    private Batch removeExcludedRows(Batch rows) {
+        return selectRows(
+                rows,
+                IntArrayList.toList(IntStream.range(0, rows.rowCount())
+                        .filter(row ->
+                                !Objects.requireNonNull(findCursor(rows, row)).isExcluded(rows.times()[row]))));
+    }
+
     /** Returns the segments that take every stream to the boundary {@code to}, given all remaining rows before it. */
-    List<Segment> cutSegments(Batch rows, long to) {
+    List<Segment> cutSegments(Batch releasedRows, long to) {
+        Batch rows = mayHaveExcludedRows ? removeExcludedRows(releasedRows) : releasedRows;
         Map<GroupKey, Group> groups = new LinkedHashMap<>();
         Map<Object, List<Group>> groupsByValue = new HashMap<>();
         cursorsByValue.forEach((value, cursor) -> {

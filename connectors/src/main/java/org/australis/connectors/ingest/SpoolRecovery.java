@@ -61,6 +61,9 @@ final class SpoolRecovery implements AutoCloseable {
     /** The streams whose held rows were left in each closed spool. */
     private final Map<Path, List<String>> remainingStreams = new TreeMap<>();
 
+    /** The hash of the first row of each rotated file whose spool was opened. */
+    private final Set<Long> rotatedFirstRowHashes = new HashSet<>();
+
     private final Set<String> reportedSpools = new HashSet<>();
     /** The spools from which held rows were taken. */
     private final Set<String> continuedSpools = new HashSet<>();
@@ -189,6 +192,16 @@ final class SpoolRecovery implements AutoCloseable {
     boolean isContinuation(long firstRowTime) {
         return !firstRowTimes.isEmpty()
                 && firstRowTime > firstRowTimes.lastEntry().getValue();
+    }
+
+    /** Returns whether a recovered run has ended with the rotation of a file that this input does not repeat. */
+    boolean followsRotation(long firstRowHash) {
+        return rotatedFirstRowHashes.stream().anyMatch(hash -> hash != firstRowHash);
+    }
+
+    /** Returns whether a recovered run has read this run's anonymous pipe. */
+    boolean continuesPipe() {
+        return firstRowTimes.containsValue(Timestamps.BEGINNING);
     }
 
     /** Supersedes the held rows of the failed runs whose input this run repeats, since its correction may change them. */
@@ -440,6 +453,9 @@ final class SpoolRecovery implements AutoCloseable {
         if (spool.inputState != null) {
             firstRowTimes.put(
                     directory.getName(), hasSamePipe(spool) ? Timestamps.BEGINNING : spool.inputState.firstRowTime());
+        }
+        if (spool.hasFailure(RunDirectory.Failure.ROTATED)) {
+            rotatedFirstRowHashes.add(Objects.requireNonNull(spool.inputState).firstRowHash());
         }
         if (spool.hasFailure(RunDirectory.Failure.CONFLICT)) {
             spool.rejectHeldRows(

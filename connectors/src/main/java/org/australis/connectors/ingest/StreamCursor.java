@@ -45,6 +45,17 @@ final class StreamCursor {
         return missingSpans.toList();
     }
 
+    /** Leaves the missing parts of {@code span} missing, and returns whether there are any. */
+    boolean excludeMissingSpan(Span span) {
+        List<Span> parts = missingSpans.intersect(span.from(), span.to());
+        parts.forEach(part -> excludedSpans.add(part.from(), part.to()));
+        return !parts.isEmpty();
+    }
+
+    boolean isExcluded(long time) {
+        return excludedSpans.contains(time, time + 1);
+    }
+
     void announceRow(long time) {
         boundary = Math.min(boundary, time);
         latestRowTime = Math.max(latestRowTime, time);

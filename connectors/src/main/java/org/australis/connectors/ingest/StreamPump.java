@@ -190,7 +190,7 @@ final class StreamPump {
             return feed.getBoundary();
         }
         intake.tryResolveStreams(Long.MAX_VALUE);
-        cutter.endInput(Math.max(feed.getBoundary(), options.finalBoundary()));
+        intake.endInput(Math.max(feed.getBoundary(), options.finalBoundary()));
         if (feed.keepsIncompleteBlock()) {
             return feed.getBoundary();
         }

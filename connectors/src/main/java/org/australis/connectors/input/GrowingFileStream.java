@@ -13,7 +13,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
-import org.australis.core.AustralisException;
 
 /**
  * Reads a file that another process appends to. It fails if the file is truncated or replaced. For a named pipe, one read
@@ -32,9 +31,14 @@ final class GrowingFileStream extends FilterInputStream {
 
     /** {@code stream} reads {@code path}. */
     GrowingFileStream(Path path, InputStream stream) throws IOException {
+        this(path, stream, Files.readAttributes(path, BasicFileAttributes.class));
+    }
+
+    /** {@code stream} reads the file of {@code initialAttributes}, which {@code path} names or has named. */
+    GrowingFileStream(Path path, InputStream stream, BasicFileAttributes initialAttributes) {
         super(stream);
         this.path = path;
-        initialAttributes = Files.readAttributes(path, BasicFileAttributes.class);
+        this.initialAttributes = initialAttributes;
     }
 
     @Override
@@ -44,9 +48,7 @@ final class GrowingFileStream extends FilterInputStream {
             boolean isReplaced = isReplaced();
             int count = in.read(buffer, offset, length);
             if ((count < 0 && isReplaced) || isTruncated()) {
-                throw AustralisException.invalid(path + " was truncated or replaced after " + position
-                        + " bytes. If a copy of its old content is longer, ingest that copy first. Then run the command"
-                        + " again to continue with the new content");
+                throw new ReplacedFileException(path, position);
             }
             if (count >= 0) {
                 appendTail(buffer, offset, count);

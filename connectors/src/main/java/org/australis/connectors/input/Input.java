@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import org.australis.core.AustralisException;
 
 /**
@@ -56,6 +57,14 @@ public record Input(String name, String filename, Content content, Framing frami
                         (input, context) -> context.readText(
                                 input, new GrowingFileStream(path, openStream(path, context.activity()))))
                 .withFraming(Files.isRegularFile(path) ? Framing.FILE : Framing.FOLLOWED_PIPE);
+    }
+
+    /** Like {@link #fromGrowingFile}, for an open regular file that may have been renamed since it had {@code path}. */
+    public static Input fromOpenFile(Path path, FileInputStream stream, BasicFileAttributes attributes) {
+        return new Input(
+                path.toString(),
+                path.getFileName().toString(),
+                (input, context) -> context.readText(input, new GrowingFileStream(path, stream, attributes)));
     }
 
     public static Input fromStandardInput(InputStream stream) {

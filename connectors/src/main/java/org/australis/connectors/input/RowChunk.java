@@ -85,6 +85,10 @@ public final class RowChunk {
                 : reconversion.apply(isLegacyLine).withConnection(connection, endsConnection);
     }
 
+    public String getInputName() {
+        return inputName;
+    }
+
     public long getConnection() {
         return connection;
     }
