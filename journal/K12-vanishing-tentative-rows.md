@@ -14,6 +14,8 @@ Known from [incomparable-versions](incomparable-versions.md). The stable record 
 
 The docs of cc10a336 promised that undo of all rows. The client now undoes each span when it is replaced, which is an upgrade step.
 
+Ruled out: Python takes a version whose label has only `backlog` or `uncommitted` as complete, as `VersionMerger` does. `InputChannel` gives a span the cause `backlog` only if its input has no gap.
+
 ## Open cases
 
 | Case | Cause |

@@ -15,6 +15,9 @@ Known from the project's docs: a node that lacks a revocation accepts the token 
 
 `RevokedTokenTest` shows both; six cases failed before.
 
+- **A voter's certificate could not be revoked.** `init --update --revoke NODE` stores the earliest valid start of that node's certificates in `revocations.v1.json`, which also covers those
+  that a renewal has replaced. Both ends of a connection check it. It is a file and not a catalog entry, since the holder of the key may write the catalog. HTTP clients do not read it. `TlsTransportTest` shows it.
+
 ## Open
 
 - **A cut-off node accepts a token that was revoked during the split.** No fix keeps answers in a split. Take two runs that differ only
@@ -22,7 +25,5 @@ Known from the project's docs: a node that lacks a revocation accepts the token 
   requires it to serve the token in the run without the revocation, however long the split lasts. A lease would only choose the length of
   split after which a region stops alerting. The same holds for a removed node, and for a copy that has diverged or comes from an old disk.
   The holder can read, send rows, and pause or close streams there. `RevokedTokenTest.nodeThatIsCutOffRefusesTheToken` is expected to fail.
-- **Certificates and voters cannot be revoked** except by replacing the authority. That needs a revocation list and a command, which were not built.
-  They would not end the need for a new authority: the holder of a node's key may write the catalog, and so that list and the tokens.
-- **A relay sees tokens and can assert any node's identity.** That needs TLS inside the tunnel, which was not built. Alone it gains nothing,
-  since every node may write the catalog ([security](security.md)).
+- **A relay sees tokens and can assert any node's identity.** That needs TLS inside the tunnel, which was not built. It would take no right from a relay, which is a node: any node
+  may write the catalog, and so create an admin token ([security](security.md)), and it sees the token of each client that connects to it.

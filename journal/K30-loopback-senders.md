@@ -13,4 +13,7 @@ that runs as another user. A Unix domain socket would be a new interface. A tria
 sender has lost its inode before its connection is accepted. A datagram carries no credentials at all. Without an identity, the listener can
 only refuse every plain sender, including the documented `pipeline | nc localhost 9000`.
 
+A second trial used a sender with uid 65534. `/proc/net/tcp` gave that uid while its socket was open or half-closed, and uid 0 with inode 0 once it was closed, before `accept`. So any sender can hide
+its owner by closing at once. Accepting unknown owners protects nothing, and refusing them loses the rows of a pipeline that connects once per block.
+
 **Tests.** `ListenCommandTest.aLoopbackSenderWithoutCredentialsIsRefused`, which is expected to fail.

@@ -2,11 +2,14 @@
 
 Status: open
 
-Suspected by a model that read the code, and reproduced by the test below. The agent says that it waits, and sends none of its own streams until the other ends.
+Suspected by a model that read the code, and reproduced by a test. The agent sent none of its own streams until the other ended.
 
 **Cause.** An agent without named streams takes over each stream that a row names, and waits for its lock.
 
-**Considered, not built.** A socket rejects such a row. Here that would turn a delay into a loss: the input that follows another one waits for the same lock, and all
-its rows are valid. Setting the rows aside needs a boundary per stream within one run, in the spool and in Kafka's offsets.
+**Fix.** An agent that has a stream now waits only until the owner's stored boundary passes the row (`ForeignStreams`). The row can then never enter the record, so it is a bad row, also for each restart.
+Rejecting it at once, as a socket does, would lose the valid rows of an input that follows another.
 
-**Test.** `AgentHandoverTest.aRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams`, which is expected to fail.
+**Still open.** The agent waits for the lock as before if it has no stream yet, since it may be the owner's successor; if the row may repeat its own earlier input; with `--resume --on-error fail`; and
+if the owner acknowledges nothing for 10 s. Polling without that timeout would hide two agents that wait for each other. Setting the rows aside needs a boundary per stream in the spool and in Kafka's offsets.
+
+**Tests.** `AgentHandoverTest.aRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams`, and `aFirstRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams`, which is expected to fail.
