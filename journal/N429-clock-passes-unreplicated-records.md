@@ -8,6 +8,8 @@ Found by the operator tester, a model. The record lacked 68 and 85 of 500 rows.
 
 **Fix.** The clock applies only if every in-sync follower answers too, and each partition has `min.insync.replicas`. Any other time counts as an outage.
 
+**Failed attempt.** `describeProducers` with the id of the dead broker did not fail, and 34 rows were still lost. `describeFeatures` does.
+
 **Cost.** Two further round trips to Kafka every 200 ms. A follower that the agent cannot reach stops the clock.
 
 **Remainder.** A follower that answers the agent but cannot fetch from its leader is part of [N37](N37-clock-after-broker-restart.md).

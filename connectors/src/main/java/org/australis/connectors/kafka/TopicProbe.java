@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
+import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -79,15 +79,13 @@ final class TopicProbe implements AutoCloseable {
             }
             for (Node broker : partition.isr()) {
                 if (!broker.equals(partition.leader()) && !requestsByFollower.containsKey(broker.id())) {
-                    // This request can name a broker, and needs only the permission to read the topic.
+                    // This request can name a broker, and needs no permission.
                     requestsByFollower.put(
                             broker.id(),
-                            admin.describeProducers(
-                                            List.of(new TopicPartition(input.topic(), partition.partition())),
-                                            new DescribeProducersOptions()
-                                                    .brokerId(broker.id())
-                                                    .timeoutMs(timeoutMillis))
-                                    .all());
+                            admin.describeFeatures(new DescribeFeaturesOptions()
+                                            .nodeId(broker.id())
+                                            .timeoutMs(timeoutMillis))
+                                    .featureMetadata());
                 }
             }
         }
