@@ -55,6 +55,18 @@ class RotationTest extends SingleNodeFixture {
     }
 
     @Test
+    void aRotationWithoutASpoolSendsTheHeldRows() throws Exception {
+        createTable("unspooled", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startFollowing("unspooled", file, "--no-spool")) {
+            Files.move(file, directory.resolve("unspooled.1"));
+            Files.writeString(file, formatRows("5,1,50"));
+            assertThat(agent.waitForExit()).isOne();
+        }
+        assertThat(closeAndReadRecord("unspooled", "5,1,50")).isEqualTo("1,11,10 1,11,30 1,11,50");
+    }
+
+    @Test
     void theBackupOfACorrectedFileIsNotRead() throws Exception {
         createTable("edited", 1);
         Path file = writeFile("1,1,11", "3,1,x");

@@ -65,8 +65,8 @@ public final class Ingest {
             try {
                 sendLazyInputs(() -> List.of(files.openNextFile()), rejections);
             } catch (ReplacedFileException exception) {
-                // Only a spool keeps the rows that wait for a boundary.
-                boolean continuesWithNextFile = files.isOpenFileRenamed() && options.writesSpool();
+
+                boolean continuesWithNextFile = files.isOpenFileRenamed();
                 files.releaseOpenFile();
                 if (!continuesWithNextFile) {
                     throw exception;
@@ -96,7 +96,8 @@ public final class Ingest {
                         new InputReader(table, layout, inputs.get(), _ -> streams, options.spoolsOnlyCopy()),
                         options.isUnbounded() ? options.boundaries().createFilter(table, layout, chunkFilter) : null,
                         options.boundaries(),
-                        chunkFilter),
+                        chunkFilter,
+                        !options.writesSpool()),
                 rejections);
     }
 

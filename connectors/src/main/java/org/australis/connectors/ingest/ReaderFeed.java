@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.ReadActivity;
 import org.australis.connectors.input.Rejection;
+import org.australis.connectors.input.ReplacedFileException;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -24,6 +25,10 @@ final class ReaderFeed implements RowFeed {
     /** Null for files, which are read whole and so have no late rows. */
     private final @Nullable DisorderFilter filter;
 
+    /** Without a spool, a rotation ends the input, so that the rows that wait for a boundary are sent before it fails. */
+    private final boolean endsAtRotation;
+
+    private @Nullable ReplacedFileException rotation;
     private long latestMarker = Timestamps.BEGINNING;
     private long idlePeriod = ReadActivity.BUSY;
     private long idleCheckNanos = System.nanoTime();
@@ -32,7 +37,13 @@ final class ReaderFeed implements RowFeed {
     /** The clock applies from then on, so that a sender has time to connect. */
     private final long clockStartNanos;
 
-    ReaderFeed(InputReader reader, @Nullable DisorderFilter filter, BoundaryOptions options, ChunkFilter chunkFilter) {
+    ReaderFeed(
+            InputReader reader,
+            @Nullable DisorderFilter filter,
+            BoundaryOptions options,
+            ChunkFilter chunkFilter,
+            boolean endsAtRotation) {
+        this.endsAtRotation = endsAtRotation;
         this.chunkFilter = chunkFilter;
         this.reader = reader;
         this.filter = filter;
@@ -43,7 +54,7 @@ final class ReaderFeed implements RowFeed {
 
     @Override
     public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException {
-        RowChunk chunk = Objects.requireNonNullElse(reader.pollChunk(timeoutNanos), RowChunk.EMPTY);
+        RowChunk chunk = pollChunk(timeoutNanos);
         if (filter == null) {
             chunk = chunkFilter.filterChunk(chunk);
             latestMarker = Math.max(latestMarker, chunk.getMarker().orElse(Timestamps.BEGINNING));
@@ -77,12 +88,31 @@ final class ReaderFeed implements RowFeed {
 
     @Override
     public boolean hasEnded() {
-        return reader.hasEnded();
+        return reader.hasEnded() || rotation != null;
+    }
+
+    @Override
+    public void finishInput() {
+        if (rotation != null) {
+            throw rotation;
+        }
     }
 
     @Override
     public void close() {
         reader.close();
+    }
+
+    private RowChunk pollChunk(long timeoutNanos) throws InterruptedException {
+        try {
+            return Objects.requireNonNullElse(reader.pollChunk(timeoutNanos), RowChunk.EMPTY);
+        } catch (ReplacedFileException exception) {
+            if (!endsAtRotation) {
+                throw exception;
+            }
+            rotation = exception;
+            return RowChunk.EMPTY;
+        }
     }
 
     /** The clock never passes a backlog: a reading counts only if no input arrives until the next one. */
