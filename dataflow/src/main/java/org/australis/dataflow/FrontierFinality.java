@@ -14,6 +14,9 @@ final class FrontierFinality {
     private final String nodeName;
     private List<String> replicas;
     private boolean isFinal;
+
+/** Whether this replica has joined running peers, and may not have reached their output yet. */
+private boolean isJoining;
     /** Input that was sent after this time is beyond all such output. */
     private long sinceNanos;
 
@@ -27,21 +30,28 @@ final class FrontierFinality {
                 && query.isRunning()
                 && !query.getEntry().dropped()
                 && !query.getEntry().span().isRecomputed();
-        sinceNanos = nowNanos;
+isJoining = query.isAddedReplica(id.stage(), id.partition(), nodeName);
+sinceNanos = nowNanos;
     }
 
     boolean isFinal(long loggedFrontier) {
         return isFinal || loggedFrontier >= query.getEntry().span().to();
     }
 
-    void recordStableOutput(long originNanos) {
+    /** As {@link #isFinal}, but also covers what the peers had delivered before this replica was added. */
+boolean includesDeliveredOutput(long loggedFrontier) {
+ return (isFinal && !isJoining) || loggedFrontier >= query.getEntry().span().to();
+}
+
+void recordStableOutput(long originNanos) {
+isJoining &= originNanos <= sinceNanos;
         isFinal |= originNanos > sinceNanos;
     }
 
     void applyCatalog(long loggedFrontier, long nowNanos) {
-        isFinal |= hasReachedFailure(nodeName, loggedFrontier)
+        if (hasReachedFailure(nodeName, loggedFrontier)
                 && query.getFailures().entries().stream()
-                        .allMatch(entry -> !entry.isOfFragment(id.stage(), id.partition()) || entry.isFrontierFinal());
+                        .allMatch(entry -> !entry.isOfFragment(id.stage(), id.partition()) || entry.isFrontierFinal())) { isFinal = true; isJoining = false; }
         List<String> currentReplicas = query.getReplicas(id.stage(), id.partition());
         for (String node : replicas) {
             if (!currentReplicas.contains(node) && !hasReachedFailure(node, loggedFrontier)) {

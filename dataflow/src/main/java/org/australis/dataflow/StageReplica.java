@@ -297,8 +297,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 getStableLane().getStateBytes(),
                 getStableLane().getErrorCount(),
                 isTrimmed ? ClusterStatus.FragmentStatus.TRIMMED_INPUT : failure,
-                isFinished,
-                isFrontierFinal(),
+                isFinished, finality.includesDeliveredOutput(getLoggedFrontier()),
                 repairer.findUnresolvedDamageStart() != Timestamps.END,
                 state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }

@@ -39,7 +39,8 @@ class StartDurationTest {
             "SELECT s.ts, l.k, s.x FROM @ l JOIN a s ON l.k = s.k AND s.ts BETWEEN l.ts - # AND l.ts + #",
             "SELECT l.ts, l.k, s.x FROM a l LEFT JOIN @ s ON l.k = s.k AND s.ts BETWEEN l.ts - INTERVAL '1' SECOND AND l.ts - #",
             "SELECT * FROM @ l WHERE NOT EXISTS (SELECT 1 FROM @ s WHERE l.k = s.k AND s.ts BETWEEN l.ts + # AND l.ts + INTERVAL '1' SECOND)",
-            "SELECT l.ts, l.k, s.x FROM @ l JOIN c FOR SYSTEM_TIME AS OF l.ts - # AS s ON l.k = s.k");
+            "SELECT l.ts, l.k, s.x FROM @ l JOIN c FOR SYSTEM_TIME AS OF l.ts - # AS s ON l.k = s.k",
+"SELECT l.ts, l.k, s.x FROM @ l JOIN c FOR SYSTEM_TIME AS OF l.ts + # AS s ON l.k = s.k");
 
     private static final List<String> TIME_EXPRESSIONS = List.of("ts", "ts - #", "ts + #", "FLOOR(ts TO SECOND)");
 
@@ -67,6 +68,14 @@ class StartDurationTest {
         verifyQuery("""
                 WITH shifted AS (SELECT ts + INTERVAL '1' SECOND AS ts FROM TABLE(THROTTLE(TABLE a PARTITION BY ts, DESCRIPTOR(ts), INTERVAL '1' MILLISECOND)))
                 SELECT l.ts FROM a l JOIN shifted s ON s.ts BETWEEN l.ts - INTERVAL '200' MILLISECOND AND l.ts""", 0);
+    }
+
+    @Test
+    void windowThatIsJoinedAsOfALaterTime() {
+        verifyQuery("""
+                WITH counts AS (SELECT window_end, k, COUNT(*) AS row_count
+                    FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '200' MILLISECOND)) GROUP BY window_start, window_end, k)
+                SELECT row_count FROM counts l JOIN c FOR SYSTEM_TIME AS OF l.window_end + INTERVAL '2' SECOND AS s ON l.k = s.k""", 0);
     }
 
     private static void verifyQuery(String select, int seed) {

@@ -1,5 +1,6 @@
 package org.australis.dataflow.deployment;
 
+import org.australis.catalog.metadata.ReplacementEntry;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -211,7 +212,13 @@ public final class DeployedQuery {
         return entry.stages().get(stage).replicasByPartition().get(partition);
     }
 
-    /** Returns the stage that consumes a step's output, or -1 for the last stage. */
+    /** Returns whether an unfinished replacement has added {@code node} to a fragment. */
+public boolean isAddedReplica(int stage, int partition, String node) {
+ ReplacementEntry replacement = catalog.getSnapshot().find(ReplacementEntry.KIND, ReplacementEntry.formatName(entry.id(), stage, partition));
+ return replacement != null && replacement.newNode().equals(node);
+}
+
+/** Returns the stage that consumes a step's output, or -1 for the last stage. */
     public int findConsumerStage(QueryPlan.StageInput step) {
         for (int stage = 0; stage < entry.stages().size(); stage++) {
             if (getStage(stage).inputs().contains(step)) {

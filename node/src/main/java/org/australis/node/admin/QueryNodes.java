@@ -1,5 +1,7 @@
 package org.australis.node.admin;
 
+import java.util.stream.IntStream;
+import org.australis.engine.plan.QueryPlan;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +39,10 @@ record QueryNodes(QueryEntry query, List<FragmentStatus> fragments) {
                 .filter(fragment -> fragment.stableFrontier() == Timestamps.END)
                 .map(FragmentStatus::stage)
                 .toList();
-        return !endedStages.isEmpty() && !endedStages.contains(query.stages().size() - 1);
+        // Once all input has ended, the later stages are about to end too.
+        return !endedStages.isEmpty() && !endedStages.contains(query.stages().size() - 1)
+                && IntStream.range(0, query.stages().size()).anyMatch(stage -> !endedStages.contains(stage)
+                        && query.plan().stages().get(stage).inputs().stream().anyMatch(QueryPlan.StageInput::scan));
     }
 
     /** Returns whether these nodes already hold considerable state twice, for replaced versions that have not finished. */
