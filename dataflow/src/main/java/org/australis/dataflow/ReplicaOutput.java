@@ -68,11 +68,17 @@ final class ReplicaOutput {
                 }
                 continue;
             }
+            boolean isPublished = false;
             for (Segment part : isImprovement ? feed.labelAsImprovement(segment) : List.of(segment)) {
                 if (part.to() > feed.getStableFrontier()
                         && (!feed.accept(part, true).isEmpty() || part.isStable())) {
                     broadcasters.get(index).publish(part, originNanos, isRevision);
+                    isPublished = true;
                 }
+            }
+            // A revision that lacks more than the stored version may still be the only one with some reachable input.
+            if (!isPublished && !feed.findSpansLackingInputOf(segment).isEmpty()) {
+                broadcasters.get(index).publish(segment, originNanos, isRevision);
             }
         }
     }
