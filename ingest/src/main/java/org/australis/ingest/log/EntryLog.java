@@ -542,7 +542,14 @@ public final class EntryLog {
     private void syncActiveChunk() {
         Runnable callback = groupSync.trackSync();
         // The sync completes a truncation.
-        runWhenRangeIsDurable(() -> loadChunk(activeChunk.getFirstIndex()).sync(callback));
+        runWhenRangeIsDurable(() -> {
+            if (activeChunk.isLoaded()) {
+                loadChunk(activeChunk.getFirstIndex()).sync(callback);
+            } else {
+                // The chunk is sealed, so its last sync has begun already. Loading its index could find damage.
+                callback.run();
+            }
+        });
     }
 
     private void updateBounds() {
