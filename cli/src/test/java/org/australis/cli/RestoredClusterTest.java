@@ -100,6 +100,7 @@ class RestoredClusterTest extends SingleNodeFixture {
                         "ingest",
                         table,
                         "--marker=#end",
+                        "--stream=1",
                         "--on-error=" + policy)
                 .assertSuccess();
         runCommand("ingest", table, file, "--marker=#end", "--resume", "--all-streams", "--close")

@@ -40,6 +40,18 @@ class UpgradedAgentTest extends SingleNodeFixture {
         assertThat(SpooledRowsTest.closeAndReadRecord("blocks", "3,1,30")).isEqualTo("1,11,10 1,11,30 1,11,40");
     }
 
+    @Test
+    void aRowThatTheClockOfAnEarlierReleaseHasRejectedIsNoConflict() throws Exception {
+        createTable("late", 1);
+        SpooledRowsTest.startFollowing("late", writeFile("1,1,10", "3,1,30")).close();
+        convertToLegacySpools("late");
+        Path file = writeFile("1,1,10", "0.5,1,5", "3,1,30", "6,1,60");
+        try (CommandProcess agent = startCommand("ingest", "late", file, "--follow", "--on-error=skip")) {
+            assertThat(agent.waitForOutput("error|acknowledged 1;").group()).isEqualTo("acknowledged 1;");
+            assertThat(readRecordUntil("late", 5)).isEqualTo("1,11,10 1,11,30");
+        }
+    }
+
     private static void convertToLegacySpools(String table) throws IOException {
         try (DirectoryStream<Path> spools = Files.newDirectoryStream(directory.resolve("spool/" + table))) {
             for (Path spool : spools) {

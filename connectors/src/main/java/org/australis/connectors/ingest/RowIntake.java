@@ -340,7 +340,7 @@ final class RowIntake implements ChunkFilter {
     private Batch announceRows(Batch acceptedRows) {
         Batch readRows = abandonClosedRows(skipOverlappingRows(acceptedRows));
         cutter.recordInput(readRows);
-        Batch rows = options.skipsCommittedSpans() ? skipPresentRows(readRows) : readRows;
+        Batch rows = options.skipsCommittedSpans() || skipsLegacySpans() ? skipPresentRows(readRows) : readRows;
         for (int row = 0; row < rows.rowCount(); row++) {
             StreamCursor cursor = getCursor(rows, row);
             cursor.announceRow(rows.times()[row]);
@@ -626,13 +626,30 @@ final class RowIntake implements ChunkFilter {
         }
     }
 
-    /** Returns the rows that are in no present span. Of the others, those of abandoned spans go to their file. */
+    /** An earlier release did not store which rows its clock had rejected, so a repetition of its spans may differ. */
+    private boolean skipsLegacySpans() {
+        return skipsBadRows && options.mode() == IngestOptions.Mode.FOLLOWED_FILE && recovery.findLegacySpans() != null;
+    }
+
+    /** Returns the time before which the present spans of a stream are skipped, and not compared. */
+    private long findSkipEnd(StreamCursor cursor) {
+        return options.skipsCommittedSpans()
+                ? Timestamps.END
+                : Objects.requireNonNull(recovery.findLegacySpans()).getEnd(cursor.stream.name());
+    }
+
+    /** Returns the rows that are in no skipped span. Of the others, those of abandoned spans go to their file. */
     private Batch skipPresentRows(Batch rows) {
         IntArrayList newIndexes = new IntArrayList();
         IntArrayList abandonedIndexes = new IntArrayList();
         for (int row = 0; row < rows.rowCount(); row++) {
-            ResumePoint point = getCursor(rows, row).resumePoint;
-            if (point.isAbandoned(rows.times()[row])) {
+            StreamCursor cursor = getCursor(rows, row);
+            ResumePoint point = cursor.resumePoint;
+            long skipEnd = findSkipEnd(cursor);
+            cursor.excludePresentSpans(skipEnd);
+            if (rows.times()[row] >= skipEnd) {
+                newIndexes.add(row);
+            } else if (point.isAbandoned(rows.times()[row])) {
                 abandonedIndexes.add(row);
             } else if (!point.isPresent(rows.times()[row])) {
                 newIndexes.add(row);

@@ -20,6 +20,7 @@ final class StreamCursor {
     private final SpanSet missingSpans = new SpanSet();
 
     private long boundary;
+    private long exclusionEnd = Timestamps.BEGINNING;
     private long latestRowTime = Timestamps.BEGINNING;
 
     StreamCursor(StreamDescription stream, ResumePoint resumePoint, boolean skipsPresentSpans) {
@@ -28,7 +29,18 @@ final class StreamCursor {
         boundary = resumePoint.sentEnd();
         resumePoint.listMissingSpans().forEach(span -> missingSpans.add(span.from(), span.to()));
         if (skipsPresentSpans) {
-            resumePoint.presentSpans().toList().forEach(span -> excludedSpans.add(span.from(), span.to()));
+            excludePresentSpans(Timestamps.END);
+        }
+    }
+
+    /** Sends none of the present spans before {@code end}. */
+    void excludePresentSpans(long end) {
+        if (end > exclusionEnd) {
+            exclusionEnd = end;
+            resumePoint
+                    .presentSpans()
+                    .intersect(Timestamps.BEGINNING, end)
+                    .forEach(span -> excludedSpans.add(span.from(), span.to()));
         }
     }
 
