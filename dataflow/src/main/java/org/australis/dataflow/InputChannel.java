@@ -137,12 +137,13 @@ final class InputChannel implements InputProgress {
         }
     }
 
-    /** A gap lacks the whole window that is open at its start. Consecutive reads of one gap get equal results. */
+    /** A gap that includes the end of a window lacks that whole window. The result changes at most once while a lane reads one gap. */
     private MissingInput describeGap(long from, long to) {
         gapStart = from == gapReadEnd ? gapStart : from;
         gapReadEnd = to;
+long absentFrom = windows.grid().roundDown(to) > gapStart ? windows.grid().roundDown(gapStart) : gapStart;
         return describeAbsence()
-                .withSpan(AbsentSpans.createOpenSpan(windows.grid().roundDown(gapStart), windows.lookback()));
+                .withSpan(AbsentSpans.createOpenSpan(absentFrom, windows.lookback()));
     }
 
     void close() {

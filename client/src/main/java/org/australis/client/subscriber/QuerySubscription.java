@@ -71,6 +71,9 @@ public final class QuerySubscription {
     private long lastBacklogNanos = Long.MIN_VALUE;
 
     private long outputEnd = Timestamps.BEGINNING;
+/** The newest origin of a segment that has extended the output. A revision can have a newer one. */
+private long outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
+
     private long lastEventNanos;
     private long nextDescribeNanos;
     private boolean hasDeliveredStable;
@@ -221,6 +224,7 @@ public final class QuerySubscription {
         }
         disconnect();
         Objects.requireNonNull(merger).discardFrom(boundary);
+outputEnd = Math.min(outputEnd, boundary);
         sequencer = createSequencer(described.versions().getLast(), previous.getStableFrontier());
         sequencer.adoptProgress(previous, boundary);
     }
@@ -282,7 +286,8 @@ public final class QuerySubscription {
     private void openFeed(AdminMethods.QueryDescription description, long start) {
         disconnect();
         deleteFeed();
-        feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities());
+outputEnd = Timestamps.BEGINNING;
+feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities());
         merger = new VersionMerger(
                 feed,
                 index -> new Overlay(
@@ -334,7 +339,10 @@ public final class QuerySubscription {
                     && originNanos < endpoint.monotonicNanos() - query.maxDelayNanos()) {
                 lastBacklogNanos = endpoint.monotonicNanos();
             }
-            outputEnd = Math.max(outputEnd, segment.to());
+            if (segment.to() > outputEnd) {
+outputEnd = segment.to();
+outputEndOriginNanos = Math.max(outputEndOriginNanos, originNanos);
+}
             if (statusTracker.isStalled()) {
                 updateStall();
             }
@@ -492,7 +500,7 @@ public final class QuerySubscription {
             long overdueOriginNanos = endpoint.monotonicNanos() - query.maxDelayNanos() + POLL_PERIOD_NANOS;
             boolean hasLiveOutputStopped = cause != null
                     && cause.isEmpty()
-                    && receiver.getNewestOriginNanos() < overdueOriginNanos
+                    && Math.min(receiver.getNewestOriginNanos(), outputEndOriginNanos) < overdueOriginNanos
                     && receiver.getNewestOriginNanos() != OriginTimeline.NO_ORIGIN;
             statusTracker.recordBacklog(
                     receiver.isBehind(query.maxDelayNanos()) || hasLiveOutputStopped

@@ -42,7 +42,7 @@ public final class SUnion {
     private final FrontierPacer stableFrontier;
     private final FrontierPacer tentativeFrontier;
     private long lastAdvanceNanos;
-    private boolean late;
+    private long reportedLateFrontier = Timestamps.BEGINNING;
     private boolean refreshScheduled;
 
     private boolean closed;
@@ -202,8 +202,10 @@ public final class SUnion {
         lastAdvanceNanos = stable > stableFrontier.getExactFrontier() ? now : lastAdvanceNanos;
         boolean changed = stableFrontier.update(stable, now);
         changed |= tentativeFrontier.update(roundToGrid(available), now);
-        changed |= late != overdueFrontier > getStableFrontier();
-        late = overdueFrontier > getStableFrontier();
+        // A lane can be ahead of the stable frontier, so it can become late at any missed deadline.
+long lateFrontier = overdueFrontier > getStableFrontier() ? overdueFrontier : Timestamps.BEGINNING;
+changed |= lateFrontier != reportedLateFrontier;
+reportedLateFrontier = lateFrontier;
         // A timer that is due too early is left alone, so healthy input costs one timer per deadline, not per boundary.
         deadlineTimer.requestWakeup(Math.min(
                 timeline.findNextDeadline(getStableFrontier()),
