@@ -95,13 +95,23 @@ final class BacklogController {
         }
     }
 
-    /** Continues from a state that was copied from a peer. The replica redoes the little that has passed since. */
+    /** Returns whether a state that has just been copied is from the middle of the peer's redo, and if so postpones the next copy. */
+    boolean tryRecordIntermediateCopy() {
+        if (role.isPeerRedoing()) {
+            role.recordIntermediateCopy(endpoint.monotonicNanos());
+        }
+        return role.isPeerRedoing();
+    }
+
+    /** Continues from a state that was copied from a peer. If that has finished its redo, the replica redoes the little that has passed since. */
     void skipTo(long newCursor) {
         // Abandons the fetches of earlier spans.
         postponesFetches = true;
         inputs.setFetchPostponed(true);
         inputs.skipTo(newCursor);
-        endStandby();
+        if (!role.isPeerRedoing()) {
+            endStandby();
+        }
     }
 
     /** Redoes the backlog here, until the replica has again been behind for long. */

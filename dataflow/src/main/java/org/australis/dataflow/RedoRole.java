@@ -18,7 +18,7 @@ final class RedoRole {
     private static final long REPORT_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
     private static final long BLOCKED_PEER_TIMEOUT_NANOS = 4 * Timestamps.SECOND;
     /** Bounds the work that is lost if the peer fails in a long correction. */
-    private static final long COPY_PERIOD_NANOS = 300 * Timestamps.SECOND;
+    private static final long COPY_PERIOD_NANOS = 4 * Timestamps.SECOND;
 
     /** What a replica's stable lane is doing. */
     enum Phase {
@@ -43,6 +43,7 @@ final class RedoRole {
     private Phase phase = Phase.CURRENT;
     private long lastCurrentNanos;
     private long lastBlockedNanos;
+    private long lastCopyNanos = Long.MIN_VALUE;
 
     RedoRole(long now) {
         recordCurrent(now);
@@ -74,6 +75,16 @@ final class RedoRole {
                 .orElse(null);
     }
 
+    /** Returns whether this replica stands by for a peer that has not finished its redo. */
+    boolean isPeerRedoing() {
+        return leader != null && leader.report().phase() == Phase.BEHIND;
+    }
+
+    /** Records a copy of the peer's progress, after which this replica still stands by. */
+    void recordIntermediateCopy(long now) {
+        lastCopyNanos = now;
+    }
+
     boolean isStandby() {
         return leader != null;
     }
@@ -90,7 +101,8 @@ final class RedoRole {
         return leader != null
                         && phase != Phase.BLOCKED
                         && leader.report().cursor() > cursor
-                        && (leader.report().phase() != Phase.BEHIND || now - lastBlockedNanos > COPY_PERIOD_NANOS)
+                        && (leader.report().phase() != Phase.BEHIND
+                                || now - Math.max(lastBlockedNanos, lastCopyNanos) > COPY_PERIOD_NANOS)
                 ? leader.node()
                 : null;
     }

@@ -144,7 +144,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             inputs = newInputs;
             backlog = new BacklogController(
                     endpoint, query, id, newInputs, endpoint.capacities().spoolQuotaBytes());
-            startFragment(newInputs);
+            startFragment(newInputs, null);
         }
         Objects.requireNonNull(inputs).updateReplicas();
     }
@@ -201,6 +201,17 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** Continues from a peer's state, which the output logs must reach, unless the stable lane has passed it. */
     void adoptState(Checkpoint copy) {
         output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(getLoggedFrontier()));
+        Fragment current = fragment;
+        if (current != null && backlog != null && backlog.tryRecordIntermediateCopy()) {
+            // With a long lookback, a new tentative lane would first have to process the rest of the backlog.
+            current.runWithIdleTentativeLane(
+                    () -> runGuardedTask(() -> restoreState(copy, current.findTentativeLaneAfter(copy.cursor()))));
+        } else {
+            restoreState(copy, null);
+        }
+    }
+
+    private void restoreState(Checkpoint copy, @Nullable Lane tentativeLane) {
         if (copy.cursor() <= getStableFrontier()) {
             return;
         }
@@ -218,7 +229,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             fragment = null;
             if (!isFinished) {
                 backlog.skipTo(copy.cursor());
-                startFragment(inputs);
+                startFragment(inputs, tentativeLane);
             }
         }
     }
@@ -297,7 +308,8 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 getStableLane().getStateBytes(),
                 getStableLane().getErrorCount(),
                 isTrimmed ? ClusterStatus.FragmentStatus.TRIMMED_INPUT : failure,
-                isFinished, finality.includesDeliveredOutput(getLoggedFrontier()),
+                isFinished,
+                finality.includesDeliveredOutput(getLoggedFrontier()),
                 repairer.findUnresolvedDamageStart() != Timestamps.END,
                 state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }
@@ -469,17 +481,18 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** {@code task} must check {@link #isStateUsable}. */
     private void runWithStableState(Runnable task) {
-        Runnable guardedTask = () -> {
-            try {
-                task.run();
-            } catch (UncheckedIOException | AustralisException exception) {
-                onFailure(exception);
-            }
-        };
         if (fragment == null) {
-            guardedTask.run();
+            runGuardedTask(task);
         } else {
-            fragment.runWithStableState(guardedTask);
+            fragment.runWithStableState(() -> runGuardedTask(task));
+        }
+    }
+
+    private void runGuardedTask(Runnable task) {
+        try {
+            task.run();
+        } catch (UncheckedIOException | AustralisException exception) {
+            onFailure(exception);
         }
     }
 
@@ -660,9 +673,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             return "query " + name + " failed at the end of its record, and was dropped";
         }
         if (query.hasFailedBeforeDrop()) {
- return FeedReceiver.describeDropAfterFailure(name);
-}
-// An earlier release stored no end, so another replica may have more of the record.
+            return FeedReceiver.describeDropAfterFailure(name);
+        }
+        // An earlier release stored no end, so another replica may have more of the record.
         boolean isEndKnown = query.holdsInput() || query.findReleasedEnd() != Timestamps.BEGINNING;
         return (isEndKnown ? "" : "the record ends, because ") + FeedReceiver.describeCompleteDrop(name);
     }
@@ -685,7 +698,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 checkpoint.cursor());
     }
 
-    private void startFragment(StageInputs source) {
+    private void startFragment(StageInputs source, @Nullable Lane tentativeLane) {
         fragment = new Fragment(
                 endpoint.environment(),
                 resources,
@@ -694,6 +707,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 idleLane,
                 Fragment.Backlog.PROCESS,
                 this);
+        if (tentativeLane != null) {
+            fragment.adoptTentativeLane(tentativeLane);
+        }
         fragment.start();
     }
 

@@ -47,6 +47,7 @@ public final class Fragment {
     private final LaneMemory memory;
     private final LaneSnapshots snapshots;
     private final LaneMemory.Holder memoryHolder = new MemoryHolder();
+    private @Nullable Runnable tentativeLaneWaiter;
     private boolean closed;
 
     public Fragment(
@@ -84,6 +85,22 @@ public final class Fragment {
         union.addListener(listener);
         memory.addHolder(memoryHolder);
         scheduleWork();
+    }
+
+    /** Runs {@code task} once there is no tentative lane, or it is idle and has a usable state. A later call or {@link #close} cancels it. */
+    public void runWithIdleTentativeLane(Runnable task) {
+        tentativeLaneWaiter = task;
+        scheduleWork();
+    }
+
+    /** Returns the tentative lane if it has read its input beyond {@code time}; otherwise null. */
+    public @Nullable Lane findTentativeLaneAfter(long time) {
+        return lanes.isTentative() && lanes.getLiveLane().getCursor() > time ? lanes.getLiveLane() : null;
+    }
+
+    /** Continues the lane of a fragment with the same union that was closed in {@link #runWithIdleTentativeLane}. Call it before {@link #start}. */
+    public void adoptTentativeLane(Lane lane) {
+        lanes.adoptTentativeLane(lane, Timestamps.BEGINNING);
     }
 
     /** Returns STABLE, TENTATIVE or CORRECTING. */
@@ -268,6 +285,14 @@ public final class Fragment {
                 && runner.isIdle(lanes.getStableLane())
                 && lanes.getStableLane().hasUsableState()) {
             lanes.getStateWaiters().removeFirst().run();
+        }
+        Runnable waiter = closed ? null : tentativeLaneWaiter;
+        if (waiter != null
+                && (!lanes.isTentative()
+                        || (runner.isIdle(lanes.getLiveLane())
+                                && lanes.getLiveLane().hasUsableState()))) {
+            tentativeLaneWaiter = null;
+            waiter.run();
         }
         turns.scheduleTurns();
     }

@@ -45,7 +45,7 @@ final class Lanes {
     private UnconfirmedOutput unconfirmed;
     private long lastStableAdvanceNanos;
     /** Since when the tentative lane's steps have read only input that is no longer live. */
-    private long lateSinceNanos;
+    private long lateSinceNanos = Long.MAX_VALUE;
 
     /** Under {@link Backlog#SKIP}, whether the stable lane has skipped input since the tentative lane was forked. */
     private boolean isSkipping;
@@ -98,10 +98,15 @@ final class Lanes {
 
     /** Continues with a revision that has caught up with the tentative lane. */
     void adoptRevision(Revision revision) {
-        // The earlier output proves nothing about the state of this lane.
-        unconfirmed.recordChange(revision.getFrom(), revision.getLane().getOutputFrontier());
         runner.abandonStep(getLiveLane());
-        tentativeLane = revision.getLane();
+        adoptTentativeLane(revision.getLane(), revision.getFrom());
+    }
+
+    /** Continues with a lane whose input may have changed from {@code changeFrom} on. */
+    void adoptTentativeLane(Lane lane, long changeFrom) {
+        // The earlier output proves nothing about the state of this lane.
+        unconfirmed.recordChange(changeFrom, lane.getOutputFrontier());
+        tentativeLane = lane;
     }
 
     /** Returns whether the tentative lane can be forked now. */
