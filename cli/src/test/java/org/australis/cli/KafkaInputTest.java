@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** {@code ingest --topic} passes no record that it has not read, and a restart continues like an uninterrupted run. */
 @Timeout(90)
-class KafkaInputTest extends SingleNodeFixture {
+class KafkaInputTest extends RestoreFixture {
     private static KafkaBroker broker;
 
     @BeforeAll
@@ -232,6 +233,62 @@ class KafkaInputTest extends SingleNodeFixture {
                 .assertSuccess();
 
         assertThat(readRecord("premature")).isEqualTo("1,11,3 1,11,4");
+    }
+
+    @Test
+    void aResetFillsALostSpanOnlyWhereEveryPartitionCoversIt() throws Exception {
+        Object[] command = ingestTopicAndRestore("uneven");
+        resetOffsets("uneven", 0, 3);
+
+        assertThat(runCommand(command).assertSuccess().errors())
+                .contains("lacks [" + formatTime(2) + ", " + formatTime(5) + ")");
+
+        resetOffsets("uneven", 0, 0);
+        runCommand(command).assertSuccess();
+        assertThat(readRecordUntil("uneven", 8)).isEqualTo("1,11,0 1,11,1 1,11,3 1,11,4 1,11,6 1,11,7");
+    }
+
+    @Test
+    void aResetToMarkersBeforeALostSpanFillsIt() throws Exception {
+        Object[] command = ingestTopicAndRestore("rewound");
+        resetOffsets("rewound", 1, 1);
+
+        assertThat(runCommand(command).assertSuccess().errors()).doesNotContain("lacks");
+
+        assertThat(readRecordUntil("rewound", 8)).isEqualTo("1,11,0 1,11,1 1,11,3 1,11,4 1,11,6 1,11,7");
+    }
+
+    /** Each of two partitions has three blocks of a row and a marker. The restore loses the last two. Returns the command. */
+    private Object[] ingestTopicAndRestore(String name) throws Exception {
+        createTable(name, 1);
+        broker.createTopic(name, 2);
+        Object[] command = createCommand(name, "--exit-at-end", "--marker=#end", "--resume");
+        for (int second = 0; second < 9; second += 3) {
+            for (int partition = 0; partition < 2; partition++) {
+                sendValues(name, partition, formatJson(second + partition, 1), "#end " + formatTime(second + 2));
+            }
+            if (second == 0) {
+                runCommand(command).assertSuccess();
+                restartNode(this::saveCopy);
+            }
+        }
+        runCommand(command).assertSuccess();
+        restartNode(this::restoreCopy);
+        return command;
+    }
+
+    private static void resetOffsets(String name, long firstOffset, long secondOffset) throws Exception {
+        try (Admin admin = broker.createAdmin()) {
+            admin.alterConsumerGroupOffsets(
+                            name,
+                            Map.of(
+                                    new TopicPartition(name, 0),
+                                    new OffsetAndMetadata(firstOffset),
+                                    new TopicPartition(name, 1),
+                                    new OffsetAndMetadata(secondOffset)))
+                    .all()
+                    .get();
+        }
     }
 
     private static void createTableAndTopic(String name) throws Exception {

@@ -8,12 +8,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.client.StreamWriter;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.Directories;
-import org.australis.server.NodeServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,12 +21,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sources after the cluster is restored from a copy that lacks acknowledged rows. */
 @Timeout(120)
-class RestoredClusterTest extends SingleNodeFixture {
-    private static final String NODE = "r01-n01";
+class RestoredClusterTest extends RestoreFixture {
     private static final String HOLE = "[" + formatTime(2) + ", " + formatTime(5) + ") of stream '1'";
-
-    @TempDir
-    Path copy;
 
     @Test
     void resumeSendsAgainWhatOnlyTheSpoolCallsCommitted() throws Exception {
@@ -364,10 +358,6 @@ class RestoredClusterTest extends SingleNodeFixture {
         return result.assertSuccess().errors();
     }
 
-    private interface FileAction {
-        void run() throws IOException;
-    }
-
     /** Returns a followed file whose span from second 2 to 5 the spool of a killed agent calls acknowledged. */
     private Path ingestAndRestore(String table) throws Exception {
         createTable(table, 1, 2);
@@ -385,30 +375,6 @@ class RestoredClusterTest extends SingleNodeFixture {
 
     private static void sendBoundary(StreamWriter writer, int second) throws Exception {
         writer.sendBoundary(Instant.parse(formatTime(second))).get(60, TimeUnit.SECONDS);
-    }
-
-    private static void restartNode(FileAction action) throws IOException {
-        node.close();
-        action.run();
-        node = NodeServer.start(new ClusterDirectory(directory), NODE);
-    }
-
-    private void saveCopy() throws IOException {
-        copyDirectory(new ClusterDirectory(directory).getDataDirectory(NODE), copy.resolve(NODE));
-    }
-
-    private void restoreCopy() throws IOException {
-        Path dataDirectory = new ClusterDirectory(directory).getDataDirectory(NODE);
-        Directories.deleteRecursively(dataDirectory);
-        copyDirectory(copy.resolve(NODE), dataDirectory);
-    }
-
-    private static void copyDirectory(Path source, Path target) throws IOException {
-        try (Stream<Path> paths = Files.walk(source)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(source.relativize(path)));
-            }
-        }
     }
 
     private static String formatMarker(int second) {

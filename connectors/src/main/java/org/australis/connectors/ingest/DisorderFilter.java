@@ -27,6 +27,7 @@ public final class DisorderFilter {
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
     private String boundaryOrigin = "";
+    private long precedingRowsEnd = Timestamps.END;
 
     /** {@code maxDisorderNanos} is {@code Timestamps.END} if rows do not advance the boundary. */
     DisorderFilter(TableDefinition table, long maxDisorderNanos, int senderCount, ChunkFilter chunkFilter) {
@@ -45,6 +46,11 @@ public final class DisorderFilter {
         return latestTime;
     }
 
+    /** Returns a time after the rows that preceded this input, as its first row or boundary implies, or END. */
+    public long getPrecedingRowsEnd() {
+        return precedingRowsEnd;
+    }
+
     /** Continues where another filter had this latest time. */
     public void restoreLatestTime(long time) {
         latestTime = time;
@@ -54,6 +60,7 @@ public final class DisorderFilter {
     public void advanceBoundary(long boundary, String origin) {
         if (boundary > declaredBoundary) {
             declaredBoundary = boundary;
+            precedingRowsEnd = Math.min(precedingRowsEnd, boundary);
             boundaryOrigin = origin;
         }
     }
@@ -78,6 +85,9 @@ public final class DisorderFilter {
                 clockRejections.add(conflict);
             } else if (isTimely) {
                 acceptedRows[acceptedCount++] = row;
+                if (latestTime == Timestamps.BEGINNING && maxDisorderNanos != Timestamps.END) {
+                    precedingRowsEnd = Math.min(precedingRowsEnd, Timestamps.add(time + 1, maxDisorderNanos));
+                }
                 latestTime = Math.max(latestTime, time);
             } else {
                 rejections.add(chunk.createRejection(row, timeColumn, describeLateRow(time)));

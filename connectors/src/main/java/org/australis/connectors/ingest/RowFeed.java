@@ -44,6 +44,11 @@ public interface RowFeed extends AutoCloseable {
         return Timestamps.END;
     }
 
+    /** Returns the time before which the feed may have only some of its producers' rows. It holds once the feed has a boundary. */
+    default long getIncompleteEnd() {
+        return Timestamps.BEGINNING;
+    }
+
     /** Returns why the feed may lack rows between those of an earlier run and its own, or null. */
     default @Nullable String describeMissingInput() {
         return null;

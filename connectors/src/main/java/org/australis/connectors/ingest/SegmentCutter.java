@@ -127,8 +127,13 @@ final class SegmentCutter {
     boolean excludeMissingSpan(Span span) {
         boolean isMissing = false;
         for (StreamCursor cursor : cursorsByValue.values()) {
-            isMissing |= cursor.excludeMissingSpan(span);
+            isMissing |= excludeMissingSpan(cursor, span);
         }
+        return isMissing;
+    }
+
+    boolean excludeMissingSpan(StreamCursor cursor, Span span) {
+        boolean isMissing = cursor.excludeMissingSpan(span);
         mayHaveExcludedRows |= isMissing;
         return isMissing;
     }

@@ -3,6 +3,7 @@ package org.australis.connectors.ingest;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -12,6 +13,7 @@ import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.RowSorter;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Hole;
 
@@ -38,6 +40,10 @@ final class StreamPump {
     private long paceStartTime = Timestamps.BEGINNING;
     private long paceStartNanos;
     private int verifiedStreamCount;
+
+    /** The end of the lost spans that stay open because the feed has only some of their rows. */
+    private long excludedEnd = Timestamps.BEGINNING;
+
     private long storeDeadlineNanos = System.nanoTime();
 
     StreamPump(
@@ -83,6 +89,7 @@ final class StreamPump {
             long timeoutNanos = sendDeadlineNanos - System.nanoTime();
             if (timeoutNanos <= 0 || sorter.getHeldBytes() - heldBytesAfterSend >= SEGMENT_BYTES) {
                 sendDeadlineNanos = System.nanoTime() + BOUNDARY_INTERVAL_NANOS;
+                excludeIncompleteSpans(feed);
                 sendRowsBefore(Math.min(completeTime, pacedTime));
                 heldBytesAfterSend = sorter.getHeldBytes();
                 recordAcknowledgements(feed);
@@ -101,6 +108,7 @@ final class StreamPump {
             requireContiguousInput(feed);
             // No segment has been cut, so the recovered rows may precede the boundary.
             sentBoundary = Timestamps.BEGINNING;
+            excludeIncompleteSpans(feed);
             sendRowsBefore(findCompleteTime(feed));
         }
         if (options.finalBoundary() > sentBoundary) {
@@ -167,9 +175,28 @@ final class StreamPump {
         }
     }
 
-    /** Until a stream has passed {@link #requireContiguousInput}, a stored position would hide the missing input from the next run. */
+    /** Without a restore, a missing span is that of an interrupted run, which had the same input. */
+    private void excludeIncompleteSpans(RowFeed feed) {
+        long incompleteEnd = feed.getIncompleteEnd();
+        if (incompleteEnd == Timestamps.BEGINNING || (feed.getBoundary() == Timestamps.BEGINNING && !feed.hasEnded())) {
+            return;
+        }
+        for (StreamCursor cursor : cutter.listCursors()) {
+            if (Objects.requireNonNull(target.findStatus(cursor.stream.name())).restoreTime() != Timestamps.BEGINNING
+                    && cutter.excludeMissingSpan(cursor, new Span(Timestamps.BEGINNING, incompleteEnd))) {
+                excludedEnd = Math.max(
+                        excludedEnd,
+                        Math.min(
+                                incompleteEnd,
+                                cursor.listMissingSpans().getLast().to()));
+            }
+        }
+    }
+
+    /** Until a stream has passed {@link #requireContiguousInput} and {@link #excludedEnd}, a stored position would hide the missing input from the next run. */
     private boolean mayStorePosition(RowFeed feed) {
-        return getStreamCount() > 0 || feed.describeMissingInput() == null;
+        return (getStreamCount() > 0 || feed.describeMissingInput() == null)
+                && acknowledged.getStoredBoundary() >= excludedEnd;
     }
 
     /** A feed releases only input whose boundary is stored.  */

@@ -55,7 +55,7 @@ final class KafkaFeed implements RowFeed {
     private boolean needsCommit;
     private boolean hasAcknowledgement;
     private long requestNanos = System.nanoTime();
-    private long inputStart = Timestamps.END;
+
     private long boundary = Timestamps.BEGINNING;
     private long acknowledgedBoundary = Timestamps.BEGINNING;
     private long boundaryAtTopicCheck = Timestamps.BEGINNING;
@@ -121,7 +121,15 @@ final class KafkaFeed implements RowFeed {
 
     @Override
     public long getInputStart() {
-        return inputStart;
+        long incompleteEnd = getIncompleteEnd();
+        return incompleteEnd == Timestamps.BEGINNING ? Timestamps.END : incompleteEnd;
+    }
+
+    @Override
+    public long getIncompleteEnd() {
+        return readers.values().stream()
+                .mapToLong(reader -> reader.cursor.getCompleteFrom())
+                .reduce(Timestamps.BEGINNING, Math::max);
     }
 
     @Override
@@ -211,9 +219,7 @@ final class KafkaFeed implements RowFeed {
             return;
         }
         requestedBoundary = boundary;
-        if (readers.isEmpty()) {
-            inputStart = PartitionCheckpoint.findInputStart(checkpoints.values());
-        }
+
         Map<TopicPartition, Long> endOffsets =
                 input.exitsAtEnd() ? probe.fetchHighWatermarks(checkpoints.keySet()) : Map.of();
         checkpoints.forEach((partition, start) -> {

@@ -2,7 +2,6 @@ package org.australis.connectors.kafka;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -44,19 +43,6 @@ record PartitionCheckpoint(
                 Timestamps.BEGINNING,
                 List.of(),
                 List.of());
-    }
-
-    /** Returns the time from which a topic that resumes at {@code checkpoints} has every row, or END if that is unknown. */
-    static long findInputStart(Collection<PartitionCheckpoint> checkpoints) {
-        // A partition that is read from offset 0 has all of its rows.
-        return checkpoints.stream()
-                .filter(checkpoint ->
-                        checkpoint.position.offset() > 0 || checkpoint.acknowledgedTime != Timestamps.BEGINNING)
-                .mapToLong(checkpoint -> checkpoint.acknowledgedTime == Timestamps.BEGINNING
-                        ? Timestamps.END
-                        : checkpoint.acknowledgedTime)
-                .max()
-                .orElse(Timestamps.END);
     }
 
     /** An offset that another tool has committed has no state. */

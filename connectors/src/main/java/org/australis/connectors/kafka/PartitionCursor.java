@@ -61,6 +61,14 @@ final class PartitionCursor {
         return start.position().latestTime() != Timestamps.BEGINNING;
     }
 
+    /** Returns the time from which this run has every row of the partition, or END while that is unknown. */
+    long getCompleteFrom() {
+        return start.acknowledgedTime() != Timestamps.BEGINNING
+                        || start.position().offset() == 0
+                ? start.acknowledgedTime()
+                : filter.getPrecedingRowsEnd();
+    }
+
     long getOffset() {
         return offset;
     }
