@@ -5,6 +5,7 @@ Status: open
 - **Found by** the developer of the fix of N139, a model.
 - **Symptom.** All nodes of one fragment are lost after some input was trimmed. The query has no stable output until `nodes remove --force`.
 - **Cause.** The silent nodes have the only state and record, and the cluster cannot tell whether they are lost or will return.
-- **Rejected, not built.** Evicting them after a timeout deletes the only record if they return. Starting a new version beside them is final too: it lacks the
+- **Failed attempt.** Evicting them after the replacement timeout made the test pass. When the nodes returned instead, the record had lost its first 21 minutes
+  (`recordIsCompleteIfAllReplicasReturnLongAfterItsInputWasTrimmed`). Starting a new version beside them is final too: it lacks the
   open windows, so the record would have a permanent gap where waiting loses nothing. Both break the promise of no loss in the run where a replica returns.
 - **Test.** `EvictionProofTest.queryWhoseInputIsTrimmedContinuesWithoutAnOperator`, which is expected to fail.

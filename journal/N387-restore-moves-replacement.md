@@ -6,5 +6,4 @@ Status: fixed
 - **Cause.** The `start` of a replacement limits its input. No statement could name the boundary, so the procedure could not work.
 - **Fix.** The option `boundary` names it. The statement takes over exactly there, or is refused.
 - **Rejected.** Reading `start` as the boundary. An unbounded lookback needs both times, and existing scripts rely on the limit.
-- **Limit.** The automatic replacement of an outdated plan cannot know a boundary that was chosen after the backup.
 - **Test.** `RepeatedReplacementTest`.

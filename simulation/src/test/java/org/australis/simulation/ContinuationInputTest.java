@@ -1,5 +1,7 @@
 package org.australis.simulation;
 
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.testkit.SimulatedDisk;
 import java.util.function.Consumer;
 import org.australis.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +23,21 @@ class ContinuationInputTest extends FailingQueryFixture {
     @Test
     void recordThatIsNotSyncedGetsNoGap() {
         assertRecordHasNoGap(node -> node.getDisk().hangSyncs());
+    }
+
+    @Test
+    void statementWaitsForTheSyncThatFollowsTheFailure() {
+        createQuery(PAIRS);
+        List<SimulatedDisk> disks = listReplicas().stream().map(node -> script.world.getProcess(node).getDisk()).toList();
+        script.cluster.executeSql(REPLACEMENT.replace("q AS", "q WITH (start = '1970-01-01 00:01:00') AS"));
+        disks.forEach(disk -> disk.setSyncLatency(SECOND / 3));
+        sendSeconds(3);
+        commitBurst();
+        script.world.runUntil(() -> !QueryFailures.listFailedReaders(script.cluster.getCatalog(), READINGS).isEmpty(), 10 * SECOND);
+
+        script.cluster.executeSql(REPLACEMENT);
+
+        assertThat(readCompleteRecord()).hasSize(3 + BURST_ROW_COUNT);
     }
 
     private void assertRecordHasNoGap(Consumer<SimulatedProcess> recordFault) {

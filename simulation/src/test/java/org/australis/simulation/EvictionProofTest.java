@@ -132,6 +132,19 @@ class EvictionProofTest extends FailingQueryFixture {
         assertThat(reader.getStableRows().size()).isGreaterThan(nextSecond - 10);
     }
 
+    @Test
+    void recordIsCompleteIfAllReplicasReturnLongAfterItsInputWasTrimmed() {
+        createQuery(PAIRS);
+        outlastRetention();
+        List<String> replicas = listReplicas();
+        replicas.forEach(node -> script.world.getProcess(node).crash());
+        sendSeconds(240);
+
+        replicas.forEach(node -> script.world.getProcess(node).restart());
+
+        assertThat(readCompleteRecord()).hasSize(nextSecond);
+    }
+
     private void forceRemoval(String node) {
         script.cluster.await(script.cluster.getAdmin().setNodeState(node, NodeState.REMOVED, true));
     }

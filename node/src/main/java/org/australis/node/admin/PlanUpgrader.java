@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.catalog.metadata.RestoreEntry;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -122,7 +123,7 @@ public final class PlanUpgrader {
     private CompletableFuture<Boolean> upgradeQuery(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
         if (!isChecked(draft.getSnapshot(), query)) {
             return scheduler.offload(
-                    () -> putCheck(draft, query, PlanComparison.comparePlans(query, nodes.hasEndedStage(), draft)));
+                    () -> putCheck(draft, query, checkPlan(draft, query, nodes)));
         }
         if (nodes.hasDuplicateState(draft.getSnapshot()) || hasPendingShorterUpgrade(draft.getSnapshot(), query)) {
             return CompletableFuture.completedFuture(false);
@@ -130,9 +131,18 @@ public final class PlanUpgrader {
         return replacer.canCommitFence(draft.getSnapshot(), query)
                 .thenCompose(canCommit -> canCommit
                         ? scheduler
-                                .offload(() -> PlanComparison.comparePlans(query, nodes.hasEndedStage(), draft))
+                                .offload(() -> checkPlan(draft, query, nodes))
                                 .thenCompose(comparison -> replacePlan(draft, query, comparison))
                         : CompletableFuture.completedFuture(false));
+    }
+
+    /** A restore may have undone a replacement, whose boundary only an operator knows. Any other one could change delivered rows. */
+    private static PlanComparison checkPlan(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
+        draft.requireUnchanged(RestoreEntry.KIND, RestoreEntry.NAME);
+        PlanComparison comparison = PlanComparison.comparePlans(query, nodes.hasEndedStage(), draft);
+        return comparison.replacement() != null && draft.getSnapshot().find(RestoreEntry.KIND, RestoreEntry.NAME) != null
+                ? PlanComparison.requireStatement("the cluster was restored, and may have lost the boundary of an earlier replacement")
+                : comparison;
     }
 
     private CompletableFuture<Boolean> replacePlan(CatalogDraft draft, QueryEntry query, PlanComparison comparison) {

@@ -131,7 +131,7 @@ private CompletableFuture<Long> replaceLatestVersion( Statement.CreateQuery stat
             QueryEntry candidate,
 long earliestStart, CatalogDraft draft) {
         QueryEntry extended = candidate.withStart(earliestStart);
-        return RecordReplicas.fetchStatuses(failed, statusFetcher).thenApply(outputs -> {
+        return RecordReplicas.fetchStatusesAfterSync(endpoint, failed, statusFetcher).thenApply(outputs -> {
             long recordEnd = computeRecordEnd(QueryFailures.read(draft.getSnapshot(), failed), outputs);
             if (recordEnd == Timestamps.END) {
                 return Optional.empty();

@@ -1,5 +1,7 @@
 package org.australis.node.admin;
 
+import java.util.function.Supplier;
+import org.australis.transport.Endpoint;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -12,6 +14,9 @@ import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 
 /** Asks the replicas of a query's last stage how far their record reaches. */
 final class RecordReplicas {
+    private static final long SYNC_POLL_NANOS = 100 * Timestamps.MILLISECOND;
+    private static final long SYNC_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
+
     private RecordReplicas() {}
 
     /** Returns the statuses of the replicas that answer. {@code statusFetcher} returns the fragments of a node. */
@@ -25,6 +30,24 @@ final class RecordReplicas {
                         .flatMap(List::stream)
                         .filter(output::matchesStatus)
                         .toList());
+    }
+
+    /** As {@link #fetchStatuses}, but waits up to a timeout for the sync that follows the failure of {@code version}. */
+    static CompletableFuture<List<FragmentStatus>> fetchStatusesAfterSync(
+            Endpoint endpoint, QueryEntry version, Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
+        return pollUntilSynced(endpoint, () -> fetchStatuses(version, statusFetcher), endpoint.monotonicNanos() + SYNC_TIMEOUT_NANOS);
+    }
+
+    private static CompletableFuture<List<FragmentStatus>> pollUntilSynced(
+            Endpoint endpoint, Supplier<CompletableFuture<List<FragmentStatus>>> outputFetcher, long deadlineNanos) {
+        return outputFetcher.get().thenCompose(outputs -> {
+            if (endpoint.monotonicNanos() >= deadlineNanos || outputs.stream().allMatch(output -> output.checkpointTime() >= output.stableFrontier())) {
+                return CompletableFuture.completedFuture(outputs);
+            }
+            CompletableFuture<Boolean> delay = new CompletableFuture<>();
+            endpoint.scheduler().schedule(SYNC_POLL_NANOS, () -> delay.complete(true));
+            return delay.thenCompose(_ -> pollUntilSynced(endpoint, outputFetcher, deadlineNanos));
+        });
     }
 
     /** Throws CONFLICT if none of {@code outputs} is durable up to {@code recordEnd}, so that {@code version} still needs its input. */

@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.catalog.metadata.RestoreEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.catalog.RingCluster.SECOND;
@@ -68,6 +69,20 @@ class OutdatedPlanTest {
 
         assertThat(getQuery().plan()).isNotEqualTo(expected.plan());
         assertThat(getPlanProblem()).isEmpty();
+    }
+
+    @Test
+    void planIsLeftToAStatementAfterARestore() {
+        cluster.executeSql("CREATE QUERY q AS " + SELECT_CELL + "events");
+        Transaction transaction = Transaction.create();
+        transaction.put(RestoreEntry.KIND, RestoreEntry.NAME, new RestoreEntry(0));
+        cluster.await(cluster.getNode("r01-n01").getCatalog().submit(transaction));
+        QueryEntry expected = storeFormerPlan("HEALPIX_V2", "HEALPIX");
+
+        restartNodes();
+
+        assertThat(getQuery().id()).isEqualTo(expected.id());
+        assertThat(getPlanProblem()).contains("restored");
     }
 
     @Test
