@@ -18,7 +18,7 @@ The storage tester, a model, found two gaps in this fix: a restored member gave 
 
 **A partition that the backup lacks** has no member that could detect the restore. The voters now detect it in the same way (`VoterRestores`). Unless one of them reports a
 current disk, the first leader commits a `RestoreEntry` before any request. A later partition of an earlier table begins with that restore time. A partition also keeps its
-restore time while all its streams are closed, and that time includes `max_clock_skew`, which bounds lost rows that were dated ahead of the clock.
+restore time when its streams are closed or paused, and that time includes `max_clock_skew`, which bounds lost rows that were dated ahead of the clock.
 Evidence on the new partition's members was rejected: one that was added after the restore has none.
 
 **Open, and no fix is possible.**

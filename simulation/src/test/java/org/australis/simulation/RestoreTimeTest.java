@@ -26,6 +26,15 @@ class RestoreTimeTest {
     }
 
     @Test
+    void pauseOfAnotherStreamKeepsTheRestoreTimeOfNewOnes() {
+        restoreNodesAfter(() -> script.commitSegment(1, 0, 1), nodes);
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings PAUSE");
+        script.cluster.executeSql("CREATE STREAM '2' INTO readings WITH (region = 'r1')");
+        assertThat(getStatus("1").restoreTime()).isEqualTo(Timestamps.BEGINNING);
+        assertThat(getStatus("2").restoreTime()).isNotEqualTo(Timestamps.BEGINNING);
+    }
+
+    @Test
     void votersThatAreRestoredInTurnLoseNoPartition() {
         for (String voter : script.cluster.getConfig().catalogVoters()) {
             String table = "t" + script.listNodeNames().indexOf(voter);

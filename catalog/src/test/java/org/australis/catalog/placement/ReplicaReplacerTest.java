@@ -19,6 +19,7 @@ import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.feed.FeedState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaReplacerTest {
     private static final String LOST_NODE = "r01-n01";
@@ -59,6 +60,16 @@ class ReplicaReplacerTest {
                                     loadsByNode.getOrDefault(endpoint.name(), new MeasuredLoad(0, List.of()))));
             new ReplicaReplacer(endpoint, catalog.createView(endpoint.scheduler(), 0), this::fetchStatuses).start();
         });
+    }
+
+    /** The catalog is from a backup that precedes the removal of region r02. */
+    @Test
+    @ExpectedToFail(value = "N406", withExceptions = AssertionError.class)
+    void replicaOnANodeThatTheConfigurationLacksIsReplaced() {
+        ring = new RingCluster(1, 1, 2, 1);
+        startCluster();
+        ring.world.runFor(180 * SECOND);
+        assertThat(listReplicas()).contains(NEW_NODE);
     }
 
     @Test

@@ -34,7 +34,7 @@ public final class PartitionState {
     private long latestTime = Timestamps.BEGINNING;
     private long rowsEnd = Timestamps.BEGINNING;
 
-    /** The time of the last {@link LogEntry.Restore}, or BEGINNING if there is none or a pause has followed it. */
+    /** The time of the last {@link LogEntry.Restore}, or BEGINNING if there is none. */
     private long lastRestoreTime = Timestamps.BEGINNING;
 
     public static PartitionState decode(byte[] bytes) {
@@ -66,7 +66,7 @@ public final class PartitionState {
             target.writeLong(fence.time());
             StreamSets.write(target, fence.closedStreams());
         });
-        if (lastRestoreTime != Timestamps.BEGINNING || streams.stream().anyMatch(StreamProgress::isRestored)) {
+        if (lastRestoreTime != Timestamps.BEGINNING) {
             streams.forEach(stream -> writer.writeLong(stream.getRestoreTime()));
             writer.writeLong(lastRestoreTime);
         }
@@ -154,10 +154,8 @@ public final class PartitionState {
                 }
             }
             case LogEntry.StreamCreation creation -> applyCreation(creation);
-            case LogEntry.PauseChange change -> {
+            case LogEntry.PauseChange change ->
                 change.streams().stream().forEach(index -> streams.get(index).setPaused(change.paused()));
-                lastRestoreTime = change.paused() ? Timestamps.BEGINNING : lastRestoreTime;
-            }
             case LogEntry.Restore restore -> {
                 lastRestoreTime = restore.time();
                 streams.forEach(stream -> stream.setRestoreTime(restore.time()));
@@ -169,14 +167,11 @@ public final class PartitionState {
 
     /** A new stream inherits the restore time, since it may be one that the restore has lost. */
     private void applyCreation(LogEntry.StreamCreation creation) {
-        long restoreTime = streams.stream()
-                .filter(stream -> stream.getState() != StreamState.CLOSED)
-                .mapToLong(StreamProgress::getRestoreTime)
-                .reduce(lastRestoreTime, Math::max);
+
         creation.streams().forEach(definition -> {
             StreamProgress stream = new StreamProgress(definition);
-            if (definition.start() < restoreTime) {
-                stream.setRestoreTime(restoreTime);
+            if (definition.start() < lastRestoreTime) {
+                stream.setRestoreTime(lastRestoreTime);
             }
             addStream(stream);
         });
