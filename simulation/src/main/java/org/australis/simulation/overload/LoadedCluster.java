@@ -26,6 +26,7 @@ import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.australis.testkit.WorkAccount;
 import org.australis.testkit.WorkKind;
+import org.jspecify.annotations.Nullable;
 
 /** A simulation whose nodes share the cores of hosts and are charged for their work. Clients take no time. */
 final class LoadedCluster {
@@ -208,18 +209,20 @@ final class LoadedCluster {
     }
 
     /**
-     * Ends the run and checks the invariants, whose bounds for lateness assume that work takes no time. Without the
+     * Ends the run and returns any violation but lateness, whose bounds assume that work takes no time. Without the
      * scaling, a cluster that has not recovered can complete its record too.
      */
-    void verifyRecord(Severity worstIgnoredSeverity) {
+    @Nullable
+    ViolationError verifyRecord() {
         setScales(CostScales.UNSCALED);
         try {
             simulation.verify();
         } catch (ViolationError violation) {
-            if (ViolationError.findSeverity(violation).compareTo(worstIgnoredSeverity) < 0) {
-                throw violation;
+            if (ViolationError.findSeverity(violation) != Severity.LATENESS) {
+                return violation;
             }
         }
+        return null;
     }
 
     private void observeSteps(SimulatedProcess node) {

@@ -22,8 +22,8 @@ import org.australis.testkit.WorkAccount;
 public final class OverloadSimulation implements SeededSimulation {
     public static final String UTILIZATION_RANGES = "from 20 to 90, or from 101 to 200";
 
-    /** Above this utilization the cluster must recover, and the other figures are only reported. */
-    private static final int MAX_BUDGETED_PERCENT = 70;
+    /** The utilization before a saturation. */
+    private static final int INITIAL_PERCENT = 70;
     /** Output must stay stable and current for this long to count as recovered. */
     private static final long CONFIRMATION_NANOS = 5 * SECOND;
     /** A recovery is awaited for twice its bound, and for at least this much longer than the bound. */
@@ -73,6 +73,10 @@ public final class OverloadSimulation implements SeededSimulation {
     public OverloadResult run() {
         try {
             OverloadResult result = measureOverload();
+            ViolationError invariantViolation = result.invariantViolation();
+            if (invariantViolation != null) {
+                throw invariantViolation;
+            }
             if (!result.listViolations().isEmpty()) {
                 throw new ViolationError(
                         Severity.LATENESS,
@@ -92,12 +96,12 @@ public final class OverloadSimulation implements SeededSimulation {
         }
     }
 
-    /** Runs the seed once. It throws for a violation of the record's invariants, but not for an exceeded budget. */
+    /** Runs the seed once. Exceeded budgets and violated invariants are in the result. */
     OverloadResult measureOverload() {
         details.add(scenario.describeCluster());
         LoadedCluster cluster = new LoadedCluster(world, scenario);
-        Calibration calibration = Calibration.calibrateCluster(
-                cluster, (isSaturated() ? MAX_BUDGETED_PERCENT : utilizationPercent) / 100.0);
+        Calibration calibration =
+                Calibration.calibrateCluster(cluster, (isSaturated() ? INITIAL_PERCENT : utilizationPercent) / 100.0);
         details.add(calibration.describeCosts());
         if (!isSaturated() && scenario.trigger() == Trigger.COLD_START) {
             world = new SimulatedWorld(scenario.seed());
@@ -114,10 +118,8 @@ public final class OverloadSimulation implements SeededSimulation {
         } finally {
             details.addAll(timeline.formatTable());
         }
-        OverloadResult result = new OverloadResult(calibration.utilization(), measurements);
+        OverloadResult result = new OverloadResult(calibration.utilization(), measurements, cluster.verifyRecord());
         summary += ", " + result;
-        // Live work has priority, so stable output may stand still while few cores or none are spare.
-        cluster.verifyRecord(utilizationPercent > MAX_BUDGETED_PERCENT ? Severity.LONG_STALL : Severity.LATENESS);
         return result;
     }
 
@@ -144,7 +146,7 @@ public final class OverloadSimulation implements SeededSimulation {
                 new LiveWork(healthy, triggerEnd.subtract(triggerStart), recoveryEnd.subtract(triggerStart), backlog);
         ComputationCounter computations = cluster.getComputations();
         WorkAccount.Task longestTask = cluster.takeLongestTask();
-        List<Budget.Measurement> measurements = List.of(
+        return List.of(
                 Budget.HEALTHY_OUTPUT.createMeasurement((double) calibration.maxUnstableCount(), 0, ""),
                 Budget.RECOVERY_TIME.createMeasurement(recoverySeconds, boundNanos / 1e9, ""),
                 liveWork.measureRatio(Budget.LIVE_CPU, usage -> usage.sumCpuNanos() - usage.hotKeyNanos()),
@@ -158,17 +160,6 @@ public final class OverloadSimulation implements SeededSimulation {
                         Budget.MAX_TASK_MILLIS,
                         longestTask.description()),
                 heapGrowth.getMeasurement());
-        return utilizationPercent <= MAX_BUDGETED_PERCENT
-                ? measurements
-                : measurements.stream()
-                        .map(measurement -> new Budget.Measurement(
-                                measurement.budget(),
-                                measurement.value(),
-                                measurement.budget() == Budget.RECOVERY_TIME
-                                        ? timeoutNanos / 1e9
-                                        : Double.POSITIVE_INFINITY,
-                                measurement.evidence()))
-                        .toList();
     }
 
     /** Returns the total usage at the recovery, or at the timeout. */

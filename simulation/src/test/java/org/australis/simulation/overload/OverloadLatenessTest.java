@@ -9,6 +9,7 @@ import java.util.Map;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
@@ -104,7 +105,7 @@ class OverloadLatenessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K35", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "K19", withExceptions = AssertionError.class)
     void liveOutputMeetsItsBoundAfterARestartOfAllNodes() {
         startCluster(SCENARIO, 0.9);
         cluster.getNodes().forEach(SimulatedProcess::kill);
@@ -131,7 +132,7 @@ class OverloadLatenessTest {
     void lastingOverloadSlowsTheSources() {
         OverloadResult result = new OverloadSimulation(3, 150, List.of(Trigger.SLOW_CPU), _ -> {}).measureOverload();
 
-        assertThat(result.getMeasurement(Budget.SOURCE_RATE).isExceeded()).isFalse();
+        assertThat(result.listFailedChecks()).doesNotContain(Budget.SOURCE_RATE, Severity.LONG_STALL);
     }
 
     private void startCluster(OverloadScenario scenario, double utilization) {
