@@ -8,6 +8,8 @@ Status: open
   247,928 late and 46,901 inexact rows, the worst after 69 s, and a correction of 71 s. It had no untrue row. In three alternating runs of that command,
   88041cef used 3,858, 3,862 and 3,971 CPU-seconds, and cc10a336 used 4,621 (on a contended host), 3,540 and 3,473.
 - **Now.** After the fixes of [N230](N230-slower-storm-correction.md), three storms had 145, 596 and 155 late rows, nearly all due within 6 s of healing.
+- **After one region's split.** Six 45 s splits on 36 nodes had 0 to 8 late rows, the worst after 9.5 s. All were of `transient_alert`, and due within 3 s of healing.
+  Four of those queries had none in a simulation of that split in which work takes no time.
 - **Cause.** In those seconds the event loops of some ingest members are saturated by reconnections, spare scans, backlog and garbage collections, and get
   about half a core each. Their scans are seconds late. Input that has missed a deadline is not revised while its consumer is busy, and becomes backlog after
   three deadlines. Its rows then wait for the stable lane, as do those before a [reset](N202-withheld-tentative-rows.md). So the worst latency is nearly the correction time.
