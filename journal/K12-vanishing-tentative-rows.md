@@ -37,6 +37,8 @@ versions if each has input that the other lacks. Three details were each found b
 - The partitions of a stage lack different spans, so there is a list for each fragment that reads the site. Their union left 12 of 15 seeds failing.
 - A live segment can arrive inside a hole, so one span per site is not enough.
 
+Afterwards 7 of 2,000 seeds lost a tuple, and 4 of those after a correction for gaps inside a pane.
+
 **Cost.** A label has about 15 bytes more per region, reading fragment and span. It is sent when it changes. A stage also revises when only the spans of
 its input have shrunk. An aggregate has two versions more often.
 

@@ -9,8 +9,9 @@ Status: open
   During a correction no revision can repair that, since the producer's stable prefix advances and no longer continues into its tentative output.
 - **Partial fix.** The stage asks for a `LineageReset`: the whole chain continues from empty state at one result time, so its rows are true for the input from then on.
   A tentative segment has one more byte, and consumers have one more request.
-- **What remains.** While input is absent, the reset comes after three deadlines, and rows are late until then. Rows before the reset wait for the correction.
+- **What remains.** While input is absent and the producer is reachable, the reset comes after three deadlines, and rows are late until then. Rows before the reset wait for the correction.
   Rows after it lack all earlier input, also reachable input. A lookback of under three deadlines gets no reset.
 - **Rejected.** An immediate reset would lose the history for a whole outage, where a revision supplies exact rows after about 3 s.
-- **Tests.** In `MixedLineageTest`, `longFrameContinuesWhileOneProducerPartitionIsUnreachable` passes, and
-  `longFrameMeetsItsBoundWhenOneProducerPartitionBecomesUnreachable` is expected to fail.
+  It is immediate only if no replica of a producing stage is reachable, since no revision can come then.
+- **Tests.** In `MixedLineageTest`, `longFrameMeetsItsBoundWhenOneProducerPartitionBecomesUnreachable` passes, and
+  `longFrameKeepsItsEarlierInputWhenOneProducerPartitionBecomesUnreachable` is expected to fail.

@@ -218,6 +218,14 @@ final class StageInputs implements FragmentInput {
         return hasBusyProducer;
     }
 
+    @Override
+    public boolean hasUnreachableStage() {
+        return channels.stream()
+                .anyMatch(channel -> !scanReceivers.contains(channel.getReceiver())
+                        && channel.getLiveFrontier() < union.findRecentInputStart()
+                        && !channel.getReceiver().isAnyReplicaResponsive());
+    }
+
     /** Returns whether some channel has input beyond its stable frontier. */
     boolean hasUnstableInput() {
         for (InputChannel channel : channels) {

@@ -3,7 +3,10 @@ package org.australis.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.io.Capacities;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.workload.QuerySpec;
@@ -109,6 +112,23 @@ class MixedLineageTest {
 
     @Test
     @ExpectedToFail(value = "N202", withExceptions = AssertionError.class)
+    void longFrameKeepsItsEarlierInputWhenOneProducerPartitionBecomesUnreachable() {
+        Simulation simulation = isolateProducerPartition();
+        simulation.runFor(5 * SECOND);
+
+        simulation.getNetwork().heal();
+        simulation.runFor(20 * SECOND);
+
+        // Only a site is still silent, so an absent fragment stands for input that a reset has discarded.
+        QueryEvent.Tentative newest = simulation.getSubscribers().getFirst().getReceipts().stream()
+                .flatMap(receipt ->
+                        receipt.event() instanceof QueryEvent.Tentative event ? Stream.of(event) : Stream.empty())
+                .max(Comparator.comparingLong(QueryEvent.Tentative::to))
+                .orElseThrow();
+        assertThat(newest.missing()).allMatch(input -> input.fragment().isEmpty());
+    }
+
+    @Test
     void longFrameMeetsItsBoundWhenOneProducerPartitionBecomesUnreachable() {
         Simulation simulation = isolateProducerPartition();
 

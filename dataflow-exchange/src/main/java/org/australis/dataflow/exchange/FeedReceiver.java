@@ -330,6 +330,10 @@ public final class FeedReceiver {
                                 && upstream.isProducing(HEDGE_SILENCE_NANOS));
     }
 
+    public boolean isAnyReplicaResponsive() {
+        return selector.getUpstreams().stream().anyMatch(upstream -> upstream.isResponsive(HEDGE_SILENCE_NANOS));
+    }
+
     public boolean areAllReplicasResponsive() {
         return selector.getUpstreams().stream().allMatch(upstream -> upstream.isResponsive(HEDGE_SILENCE_NANOS));
     }

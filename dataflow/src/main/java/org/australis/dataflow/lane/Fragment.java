@@ -147,7 +147,7 @@ public final class Fragment {
     /** Returns the reset without which the tentative lane would withhold its rows for long, or null. Call it regularly. */
     public @Nullable LineageReset updateResetRequest() {
         return resetRequester.updateRequest(
-                lanes.getLiveLane(), environment.clock().monotonicNanos());
+                lanes.getLiveLane(), union.getInput(), environment.clock().monotonicNanos());
     }
 
     /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */

@@ -61,4 +61,9 @@ public interface FragmentInput {
 
     /** Passes the best known rows of {@code [from, to)} and their ports to {@code sink}, and returns what keeps them from being stable. */
     List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink);
+
+    /** Returns whether a producing stage has missed a deadline, and none of its replicas is reachable. */
+    default boolean hasUnreachableStage() {
+        return false;
+    }
 }

@@ -26,7 +26,7 @@ final class ResetRequester {
 
     /** Returns the reset that {@code liveLane} needs, or null. Call it regularly. */
     @Nullable
-    LineageReset updateRequest(Lane liveLane, long now) {
+    LineageReset updateRequest(Lane liveLane, FragmentInput input, long now) {
         long frontier = liveLane.getOutputFrontier();
         if (liveLane.getMixedEnd() <= Timestamps.add(frontier, timeline.getRecentNanos())
                 || frontier < timeline.getLiveFrom()) {
@@ -44,7 +44,8 @@ final class ResetRequester {
         boolean isRevisionOverdue = liveLane.lacksCurrentInput()
                 ? now - withholdingSinceNanos > timeline.getRecentNanos()
                 : Timestamps.add(liveLane.getMixedFrom(), timeline.getDeadlineNanos()) < frontier;
-        if (isRevisionOverdue && (request == null || now >= retryNanos)) {
+        // No revision comes from a producer that has no reachable replica.
+        if ((isRevisionOverdue || input.hasUnreachableStage()) && (request == null || now >= retryNanos)) {
             // Rows before the reset stay withheld, and revisions usually repair the newest discontinuities, so the
             // first request precedes those.
             long time = request == null ? firstResetTime : resetTime;

@@ -14,8 +14,8 @@ class AllFaultsSimulationTest {
     static LongStream listSeeds() {
         String seeds = System.getProperty("soakSeeds");
         return seeds == null
-                // In 4021183, a site is resumed beside a source whose clock is ahead. 8810390 showed N442.
-                ? LongStream.concat(LongStream.rangeClosed(1, 24), LongStream.of(4021183, 8810390))
+                // In 4021183, a site is resumed beside a source whose clock is ahead. The others showed N442 and K33.
+                ? LongStream.concat(LongStream.rangeClosed(1, 24), LongStream.of(4021183, 8810390, 8811455))
                 : Stream.of(seeds.split(",")).mapToLong(Long::parseLong);
     }
 
