@@ -41,7 +41,7 @@ final class AbsenceTracker {
                 AbsentSpans span = entry.spans().getOrDefault(key, AbsentSpans.createOpenSpan(from, 0));
                 spans.merge(key, span.addConsumer(fragmentName, lookback), AbsentSpans::extendOver);
             }
-            input = input.withSince(Math.min(input.since(), entry.since())).withSpans(spans);
+            input = input.withSpans(spans);
         }
     }
 
@@ -49,6 +49,9 @@ final class AbsenceTracker {
     private final long lookback;
     /** The keys have no {@code since} and no spans, so input that is absent again and again has one entry. */
     private final Map<MissingInput, Absence> absences = new LinkedHashMap<>();
+
+    /** The spans of each region and fragment. They are apart from {@link #absences}, which has an entry for each subset of sites. */
+    private final Map<MissingInput, Absence> spansBySubject = new LinkedHashMap<>();
 
     /** The merged inputs of {@link #absences}, or null after a change. */
     private @Nullable List<MissingInput> mergedInputs;
@@ -66,7 +69,8 @@ final class AbsenceTracker {
 
     void addAll(AbsenceTracker other) {
         other.absences.forEach((key, absence) -> absences.put(key, new Absence(absence.input, absence.until)));
-        absences.values().forEach(Absence::closeSpans);
+        other.spansBySubject.forEach((key, spans) -> spansBySubject.put(key, new Absence(spans.input, spans.until)));
+        spansBySubject.values().forEach(Absence::closeSpans);
         mergedInputs = null;
     }
 
@@ -80,14 +84,16 @@ final class AbsenceTracker {
         absent.removeIf(entry -> entry.cause() != MissingInput.Cause.ABSENT);
         if (!absent.equals(lastAbsent)) {
             removeExpired(from);
+            lastAbsent.forEach(entry -> getSpans(entry).closeSpans());
             lastAbsent = absent;
-            lastAbsences.forEach(Absence::closeSpans);
             lastAbsences.clear();
             for (MissingInput entry : absent) {
                 Absence absence = absences.computeIfAbsent(
                         createKey(entry), key -> new Absence(key.withSince(entry.since()), to));
-                absence.addSpans(entry, from, fragmentName, lookback);
+                absence.input = absence.input.withSince(Math.min(absence.input.since(), entry.since()));
                 lastAbsences.add(absence);
+                getSpans(entry).addSpans(entry, from, fragmentName, lookback);
+                lastAbsences.add(getSpans(entry));
             }
             mergedInputs = null;
         }
@@ -95,8 +101,11 @@ final class AbsenceTracker {
         removeExpired(from);
         if (mergedInputs == null) {
             mergedInputs = MissingInputs.merge(absences.values().stream()
-                    .map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to))
-                    .toList());
+                            .map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to))
+                            .toList())
+                    .stream()
+                    .map(this::attachSpans)
+                    .collect(Collectors.toUnmodifiableList());
         }
         return mergedInputs;
     }
@@ -125,6 +134,24 @@ final class AbsenceTracker {
             }
         }
         return end;
+    }
+
+    private Absence getSpans(MissingInput entry) {
+        return spansBySubject.computeIfAbsent(
+                new MissingInput(
+                        entry.cause(),
+                        entry.table(),
+                        entry.region(),
+                        List.of(),
+                        entry.fragment(),
+                        Timestamps.BEGINNING),
+                key -> new Absence(key, Timestamps.BEGINNING));
+    }
+
+    private MissingInput attachSpans(MissingInput entry) {
+        Map<String, AbsentSpans> spans = new HashMap<>(getSpans(entry).input.spans());
+        spans.keySet().retainAll(Set.copyOf(entry.listSpanKeys()));
+        return entry.withSpans(spans);
     }
 
     private static MissingInput createKey(MissingInput entry) {
