@@ -6,12 +6,17 @@ Found by the operator tester, a model. The record had 80 of 120 rows after a rot
 
 **Cause.** The path was opened after every wait, and no run knew which file its predecessor had followed.
 
-**Fix.** `FollowedFiles` stores the inode, creation time and first bytes of each file that has had the path and is not read to its end. A run finds such a file in its directory, reads it, and continues with
-the next. If the file that the command has started with is gone, it fails, as for a truncation. A fatal bad row removes the entry, since an editor may rename the file that it corrects.
+**Fix.** `FollowedFiles` stores each file that has had the path and is not read to its end. A run finds it in its directory, by its inode or, for a plain or gzip copy, by the digest of
+a prefix that includes a row. It reads that file first. If it cannot, it fails before it spools a row or sends a boundary of the successor, as it does for deleted Kafka records. So it does for a
+file that was rotated after a fatal bad row, and for a file with a rotated name that was written later and that no run has seen. `--resume` accepts the gap.
 
-**Cost.** A restart after a rotation reads the old file again.
+**Rejected.** The first fix only warned, and committed the span as empty. A hole instead of the failure has no known end, since the unread rows can overlap the successor's.
+Reading an unseen file because of its name could send the rows of an unrelated one.
 
-**Still open.** A file that was moved elsewhere, compressed or truncated while no agent ran gives only a warning. Nothing tells it from one that was read to its end and deleted, as between two nights, which
-must not fail. A file is also missed if it had the path only between two looks of an agent, or is rotated after a fatal bad row and before the restart.
+**Costs.** A restart after a rotation reads the old file again. A file that was read to its end and then deleted or truncated needs `--resume`: it leaves the same directory as
+one that got a further row just before.
 
-**Tests.** `RotationTest`. `aRestartReadsAFileThatWasMovedToAnotherDirectory` is expected to fail.
+**Still open, and no fix is possible.** A file that both got the path and left the directory while no agent looked leaves no trace. Nor do rows that were written between
+a copy and the truncation, or to an empty file that was then truncated. The agent sees the same files as in a run without those rows, where it must continue.
+
+**Tests.** `RotationTest`. `aFileThatNoAgentHasSeenIsReadAfterItHasLeftTheDirectory` is expected to fail.

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.SpooledRowsTest.closeAndReadRecord;
 import static org.australis.cli.SpooledRowsTest.startFollowing;
 
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A followed file is rotated within a block, or while no agent reads it. */
@@ -31,13 +36,84 @@ class RotationTest extends SingleNodeFixture {
 
     @Test
     void aRestartReadsTheRenamedFileFirst() throws Exception {
-        assertOldRowsAreRead("renamed", directory);
+        Path file = createUnreadRow("renamed");
+        Files.move(file, directory.resolve("renamed.1"));
+        assertSuccessorFollowsOldRows("renamed", file);
     }
 
     @Test
     @ExpectedToFail(value = "N427", withExceptions = AssertionError.class)
-    void aRestartReadsAFileThatWasMovedToAnotherDirectory() throws Exception {
-        assertOldRowsAreRead("moved", Files.createDirectory(directory.resolve("archive")));
+    void aFileThatNoAgentHasSeenIsReadAfterItHasLeftTheDirectory() throws Exception {
+        Path file = createUnreadRow("moved");
+        Files.move(file, Path.of(file + ".1"));
+        Files.writeString(file, formatRows("6,1,60"));
+        Files.move(file, Files.createDirectory(directory.resolve("archive")).resolve("moved.1"));
+        Files.writeString(file, formatRows("9,1,90"));
+        try (CommandProcess _ = startFollowing("moved", file)) {
+            assertThat(readRecordUntil("moved", 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copied", "compressed"})
+    void aRestartReadsTheCopyOfATruncatedFile(String table) throws Exception {
+        Path file = createUnreadRow(table);
+        boolean isCompressed = table.equals("compressed");
+        try (OutputStream copy = Files.newOutputStream(Path.of(file + (isCompressed ? ".1.gz" : ".1")));
+                OutputStream output = isCompressed ? new GZIPOutputStream(copy) : copy) {
+            Files.copy(file, output);
+        }
+        assertSuccessorFollowsOldRows(table, file);
+    }
+
+    @Test
+    void aMissingFileFailsEachRestartUntilItIsReturned() throws Exception {
+        Path file = createUnreadRow("returned");
+        Path movedFile = Files.move(
+                file, Files.createDirectory(directory.resolve("returned")).resolve("old"));
+        Files.writeString(file, formatRows("4.5,1,45", "9,1,90"));
+        assertRestartFails("returned", file);
+        assertRestartFails("returned", file);
+        Files.copy(movedFile, Path.of(file + ".1"));
+        assertSuccessorFollowsOldRows("returned", file);
+    }
+
+    @Test
+    void resumeContinuesWithoutATruncatedFile() throws Exception {
+        createTable("truncated", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startFollowing("truncated", file)) {
+            Files.writeString(file, formatRows("5,1,50", "9,1,90"));
+            assertThat(agent.waitForExit()).isOne();
+        }
+        assertRestartFails("truncated", file);
+        try (CommandProcess _ = startFollowing("truncated", file, "--resume")) {
+            assertThat(readRecordUntil("truncated", 8)).isEqualTo("1,11,10 1,11,30 1,11,50");
+        }
+        appendText(file, formatTime(12) + ",1,120\n");
+        try (CommandProcess _ = startFollowing("truncated", file)) {
+            assertThat(readRecordUntil("truncated", 10)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,90");
+        }
+    }
+
+    @Test
+    void aFileBetweenTwoRotationsIsNotPassed() throws Exception {
+        Path file = createUnreadRow("twice");
+        Files.setLastModifiedTime(Files.move(file, Path.of(file + ".2")), FileTime.fromMillis(1000));
+        Files.writeString(Path.of(file + ".1"), formatRows("6,1,60"));
+        Files.writeString(file, formatRows("7,1,70", "9,1,90"));
+        assertRestartFails("twice", file);
+        assertThat(closeAndReadRecord("twice", "6,1,60")).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60");
+    }
+
+    @Test
+    void aFileThatIsRotatedAfterABadRowIsNotPassed() throws Exception {
+        createTable("failed", 1);
+        Path file = writeFile("1,1,10", "3,1,x");
+        runCommand("ingest", "failed", file, "--follow").assertFailure("line 3");
+        Files.move(file, Path.of(file + ".1"));
+        Files.writeString(file, formatRows("7,1,70", "9,1,90"));
+        assertRestartFails("failed", file);
     }
 
     @Test
@@ -77,12 +153,23 @@ class RotationTest extends SingleNodeFixture {
         assertThat(closeAndReadRecord("edited")).isEqualTo("1,11,10 1,11,30");
     }
 
-    private static void assertOldRowsAreRead(String table, Path rotationDirectory) throws Exception {
+    private static void assertRestartFails(String table, Path file) throws Exception {
+        try (CommandProcess agent = startCommand("ingest", table, file, "--follow")) {
+            assertThat(agent.waitForOutput("may have unread rows|rows read 2").group())
+                    .isEqualTo("may have unread rows");
+            assertThat(agent.waitForExit()).isOne();
+        }
+    }
+
+    private static Path createUnreadRow(String table) throws Exception {
         createTable(table, 1);
         Path file = writeFile("1,1,10", "3,1,30");
         startFollowing(table, file).close();
         appendText(file, formatTime(5) + ",1,50\n");
-        Files.move(file, rotationDirectory.resolve(table + ".1"));
+        return file;
+    }
+
+    private static void assertSuccessorFollowsOldRows(String table, Path file) throws Exception {
         Files.writeString(file, formatRows("4.5,1,45", "9,1,90"));
         try (CommandProcess _ = startFollowing(table, file)) {
             assertThat(readRecordUntil(table, 8)).isEqualTo("1,11,10 1,11,30 1,11,45 1,11,50");

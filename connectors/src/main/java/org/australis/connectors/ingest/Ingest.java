@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
@@ -54,27 +55,26 @@ public final class Ingest {
             loadReferenceTable(inputs, createLayout(), rejections);
             return;
         }
-        sendLazyInputs(() -> inputs, rejections);
+        sendLazyInputs(() -> inputs, (_, _) -> {}, rejections);
     }
 
     /** Follows the regular file {@code path} until it is replaced. {@code initialFile} had that path before any wait for the cluster. */
     public void followFile(Path path, FileIdentity initialFile, RejectionLog rejections)
             throws IOException, InterruptedException {
-        FollowedFiles files = new FollowedFiles(path, initialFile, createStateFiles(), formatInputKey(), messages);
+        FollowedFiles files = new FollowedFiles(
+                path, initialFile, createStateFiles(), formatInputKey(), options.skipsCommittedSpans(), messages);
         while (true) {
             try {
-                sendLazyInputs(() -> List.of(files.openNextFile()), rejections);
+                sendLazyInputs(() -> List.of(files.openNextFile()), files::verifyInput, rejections);
             } catch (ReplacedFileException exception) {
-
                 boolean continuesWithNextFile = files.isOpenFileRenamed();
-                files.releaseOpenFile();
+                files.recordReplacement();
                 if (!continuesWithNextFile) {
                     throw exception;
                 }
             } catch (AustralisException exception) {
-                // An editor may rename the file that it corrects.
-                if (INPUT_ERROR_CODES.contains(exception.code()) && !files.isOpenFileRenamed()) {
-                    files.releaseOpenFile();
+                if (INPUT_ERROR_CODES.contains(exception.code())) {
+                    files.recordInputError();
                 }
                 throw exception;
             }
@@ -90,13 +90,16 @@ public final class Ingest {
     }
 
     /** {@code inputs} is called once the earlier runs of the input have ended. */
-    private void sendLazyInputs(Supplier<List<Input>> inputs, RejectionLog rejections) throws InterruptedException {
+    private void sendLazyInputs(
+            Supplier<List<Input>> inputs, ObjLongConsumer<Batch> inputVerifier, RejectionLog rejections)
+            throws InterruptedException {
         sendFeed(
                 (table, layout, streams, chunkFilter) -> new ReaderFeed(
                         new InputReader(table, layout, inputs.get(), _ -> streams, options.spoolsOnlyCopy()),
                         options.isUnbounded() ? options.boundaries().createFilter(table, layout, chunkFilter) : null,
                         options.boundaries(),
                         chunkFilter,
+                        inputVerifier,
                         !options.writesSpool()),
                 rejections);
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.ReadActivity;
 import org.australis.connectors.input.Rejection;
@@ -21,6 +22,9 @@ final class ReaderFeed implements RowFeed {
     private final InputReader reader;
     private final BoundaryOptions options;
     private final ChunkFilter chunkFilter;
+
+    /** Gets the rows of live input and the boundary after them, before either is returned. */
+    private final ObjLongConsumer<Batch> inputVerifier;
 
     /** Null for files, which are read whole and so have no late rows. */
     private final @Nullable DisorderFilter filter;
@@ -42,7 +46,9 @@ final class ReaderFeed implements RowFeed {
             @Nullable DisorderFilter filter,
             BoundaryOptions options,
             ChunkFilter chunkFilter,
+            ObjLongConsumer<Batch> inputVerifier,
             boolean endsAtRotation) {
+        this.inputVerifier = inputVerifier;
         this.endsAtRotation = endsAtRotation;
         this.chunkFilter = chunkFilter;
         this.reader = reader;
@@ -63,6 +69,7 @@ final class ReaderFeed implements RowFeed {
         }
         Batch rows = filter.filterRows(chunk, rejections);
         followClock(filter);
+        inputVerifier.accept(rows, filter.getBoundary());
         return rows;
     }
 

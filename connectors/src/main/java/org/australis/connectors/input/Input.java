@@ -59,8 +59,8 @@ public record Input(String name, String filename, Content content, Framing frami
                 .withFraming(Files.isRegularFile(path) ? Framing.FILE : Framing.FOLLOWED_PIPE);
     }
 
-    /** Like {@link #fromGrowingFile}, for an open regular file that may have been renamed since it had {@code path}. */
-    public static Input fromOpenFile(Path path, FileInputStream stream, BasicFileAttributes attributes) {
+    /** Like {@link #fromGrowingFile}, for an open regular file that may have been renamed or copied since it had {@code path}. */
+    public static Input fromOpenFile(Path path, InputStream stream, BasicFileAttributes attributes) {
         return new Input(
                 path.toString(),
                 path.getFileName().toString(),

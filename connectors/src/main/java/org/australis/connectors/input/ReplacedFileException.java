@@ -11,7 +11,6 @@ public final class ReplacedFileException extends AustralisException {
         super(
                 Code.INVALID,
                 path + " was truncated or replaced after " + position
-                        + " bytes. If a copy of its old content is longer, ingest that copy first. Then run the command"
-                        + " again to continue with the new content");
+                        + " bytes. Run the command again to continue with the new content");
     }
 }
