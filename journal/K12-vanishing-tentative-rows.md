@@ -25,6 +25,16 @@ Ruled out: Python takes a version whose label has only `backlog` or `uncommitted
 | A stage omits reachable input | It follows one of two incomparable versions, by their weight. |
 | Another HTTP program reconnects, or Python does with rows beyond a replacement that is not yet stable | The next node does not know what was delivered, and an event does not name the version that produced it. |
 
+## Reconnections over HTTP
+
+No fix is possible at the node. Take two runs of one split, in which node B reaches only site b. In the first, a client has received a row of site a from node A. In the second, site a had no row.
+The client then connects to B with the same cursor, which has only its stable frontier. B has the same state and request in both runs, and would have to send the row in the first only.
+So the client must keep its versions, as the Python client does.
+
+For Python and a replacement, take two runs with equal responses: the query's description precedes the replacement, and a tentative row beyond its boundary follows. The old version
+produced that row in one run, and the new version in the other. After a reconnection, the first row must go and the second must stay. This holds only for today's events: a fix is possible
+if each event names its version. It was not attempted.
+
 ## Absent spans
 
 Without `exemptMask`, 4 of 93 random seeds lost tuples, and 11 of 50 whose queries were all windowed counts. Typically two replicas revise one window

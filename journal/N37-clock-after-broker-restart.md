@@ -15,6 +15,9 @@ of two producers that share a partition, if their backlogs exceed `--max-disorde
 brokers nothing, exactly as one without rows does. `--max-lag` must advance the boundary for the second, in bounded time, and so also does for
 the first. Only the producer can tell them apart, with a marker. The late rows are reported as bad rows, and remain in Kafka.
 
+For a shared partition, take two runs in which the first producer's backlog reaches time T. In one, the second producer has no rows, and the boundary must become T minus `--max-disorder`.
+In the other, its earlier rows arrive afterwards, and the boundary must not. The partition is equal until then, and a boundary cannot be retracted.
+
 The same holds for a follower that answers the agent but is cut off from its leader: `ListOffsets` gives a client the high watermark, and not the end of the log.
 
 **Tests.** `OutageTrackerTest`. Its `theClockWaitsForAProducerWithALongerBackoff` is expected to fail.

@@ -11,6 +11,6 @@ lost the pipe's whole backlog.
 
 **Rejected.** Consuming after the write: a kill in between would count the rows of an anonymous pipe twice. Deferring every read would stop the reader from working in parallel.
 
-**Remainder.** The first row of a stream that joins the run later still waits in memory, for up to 200 ms or for a lock ([N276](N276-stray-row-blocks-agent.md)).
+**Remainder.** The first row of a stream that joins the run later still waits in memory, which is [N520](N520-joining-stream-unspooled.md).
 
 **Test.** `AgentHandoverTest.theFirstRowsStayInThePipeUntilTheyCanBeSpooled`.

@@ -6,8 +6,11 @@ Found by the operator tester, a model. Sending the two files one at a time gave 
 
 **Cause.** A file covered everything from its first row to its last.
 
-**Fix.** A run that merges its input with recovered rows stores that span (`SharedSpans`). Input that has only one of the two parts leaves the hole open there, and says so.
+**Fix.** A run that merges its input with recovered rows stores that span (`SharedSpans`). A file that has only one part of it leaves the hole open there, and stores its rows of the span
+next to the boundaries. The run that has the last part sends them all and deletes them. Streams that only another part has are sent for that span alone.
 
-**Cost.** That block needs both files in one command, as overlapping files do elsewhere. Filling it from one file would need a permanent copy of each rotation's rows.
+**Failed attempt.** The first fix needed both files in one command, although files may be sent again in any order.
 
-**Test.** `RestoredClusterTest.theBlockOfARotationIsFilledOnlyByBothFiles`.
+**Cost.** The rows of one block are on disk between the two commands.
+
+**Test.** `RestoredClusterTest.theBlockOfARotationIsFilledByBothFilesInAnyOrder`.

@@ -7,11 +7,11 @@ Found by the operator tester, a model. The record had 80 of 120 rows after a rot
 **Cause.** The path was opened after every wait, and no run knew which file its predecessor had followed.
 
 **Fix.** `FollowedFiles` stores each file that has had the path and is not read to its end. A run finds it in its directory, by its inode or, for a plain or gzip copy, by the digest of
-a prefix that includes a row. It reads that file first. If it cannot, it fails before it spools a row or sends a boundary of the successor, as it does for deleted Kafka records. So it does for a
-file that was rotated after a fatal bad row, and for a file with a rotated name that was written later and that no run has seen. `--resume` accepts the gap.
+a prefix that includes a row. It reads that file first. If it cannot, it fails before it spools a row or sends a boundary of the successor, as it does for deleted Kafka records. `--resume` accepts the gap.
+Files with a rotated name that were modified later are read next.
 
 **Rejected.** The first fix only warned, and committed the span as empty. A hole instead of the failure has no known end, since the unread rows can overlap the successor's.
-Reading an unseen file because of its name could send the rows of an unrelated one.
+Failing at a rotated file that no run has seen stopped the agent in `AgentFaultTest`, which rotates twice in 100 ms.
 
 **Costs.** A restart after a rotation reads the old file again. A file that was read to its end and then deleted or truncated needs `--resume`: it leaves the same directory as
 one that got a further row just before.

@@ -194,6 +194,29 @@ class AgentHandoverTest extends SingleNodeFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "N520", withExceptions = AssertionError.class)
+    void theFirstRowOfALaterStreamSurvivesAKillDuringTheWaitForItsLock() throws Exception {
+        createTable("joining", 1, 2);
+        Path pipe = directory.resolve("joining.pipe");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        Object[] command = {"ingest", "joining", pipe, "--follow", "--columns=ts,id,n"};
+        try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            producer.write(StandardCharsets.UTF_8.encode(formatTime(1) + ",1,10\n" + formatTime(3) + ",1,30\n"));
+            try (CommandProcess owner = startCommand("ingest", "joining", writeFile("1,2,11", "3,2,31"), "--follow");
+                    CommandProcess agent = startCommand(command)) {
+                readRecordUntil("joining", 2);
+                owner.sendSignal("STOP");
+                producer.write(StandardCharsets.UTF_8.encode(formatTime(5) + ",2,51\n"));
+                agent.waitForOutput("waiting until it ends");
+            }
+            producer.write(StandardCharsets.UTF_8.encode(formatTime(9) + ",1,90\n" + formatTime(9) + ",2,91\n"));
+            try (CommandProcess _ = startCommand(command)) {
+                assertThat(readRecordUntil("joining", 8)).endsWith(",51");
+            }
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "N276", withExceptions = AssertionError.class)
     void aFirstRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams() throws Exception {
         createTable("early_stray", 1, 2);

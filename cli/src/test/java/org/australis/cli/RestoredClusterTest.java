@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.client.StreamWriter;
 import org.australis.runtime.ClusterDirectory;
@@ -62,26 +63,37 @@ class RestoredClusterTest extends RestoreFixture {
         assertThat(readRecord("continued")).isEqualTo("1,11,10 1,11,30 1,11,60 1,11,70");
     }
 
-    @Test
-    void theBlockOfARotationIsFilledOnlyByBothFiles() throws Exception {
-        createTable("divided", 1);
-        Path file = Files.writeString(directory.resolve("divided.csv"), formatRows("1,1,10") + formatMarker(2));
-        Path rotatedFile = directory.resolve("divided.1");
-        try (CommandProcess agent = SpooledRowsTest.startFollowing("divided", file, "--marker=#end")) {
+    /** Each word of {@code commands} has the files of one command. Stream 2 occurs only in the later file. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a b", "b a", "a a ba"})
+    void theBlockOfARotationIsFilledByBothFilesInAnyOrder(String commands) throws Exception {
+        String table = "divided_" + commands.replace(' ', '_');
+        createTable(table, 1, 2);
+        Path file = Files.writeString(directory.resolve(table + ".b"), formatRows("1,1,10") + formatMarker(2));
+        try (CommandProcess agent = SpooledRowsTest.startFollowing(table, file, "--marker=#end", "--all-streams")) {
             restartNode(this::saveCopy);
-            appendText(Files.move(file, rotatedFile), formatTime(2.5) + ",1,25\n" + formatTime(4) + ",1,40\n");
-            Files.writeString(file, formatRows("3,1,30", "4.5,1,45") + formatMarker(5));
+            appendText(
+                    Files.move(file, directory.resolve(table + ".a")),
+                    formatTime(2.5) + ",1,25\n" + formatTime(4) + ",1,40\n");
+            Files.writeString(file, formatRows("3,1,30", "3.5,2,35", "4.5,1,45", "4.6,2,46") + formatMarker(5));
             assertThat(agent.waitForExit()).isOne();
         }
-        runWithInput(Files.readString(file), "ingest", "divided", "--marker=#end")
-                .assertSuccess();
+        runWithInput(Files.readString(file), "ingest", table, "--marker=#end").assertSuccess();
+        String expectedRecord = readRecordUntil(table, 5);
+        assertThat(expectedRecord.split(" ")).hasSize(7);
         restartNode(this::restoreCopy);
-        for (Path part : List.of(rotatedFile, file)) {
-            runCommand("ingest", "divided", part, "--marker=#end", "--resume").assertSuccess();
+        for (String names : commands.split(" ", -1)) {
+            runCommand(Stream.concat(
+                                    Stream.of("ingest", table, "--marker=#end", "--resume"),
+                                    names.chars().mapToObj(name -> directory.resolve(table + "." + (char) name)))
+                            .toArray())
+                    .assertSuccess();
         }
-        runCommand("ingest", "divided", file, rotatedFile, "--marker=#end", "--resume", "--close")
-                .assertSuccess();
-        assertThat(readRecord("divided")).isEqualTo("1,11,10 1,11,25 1,11,30 1,11,40 1,11,45");
+        assertThat(runWithInput(formatRows("6,1,60"), "ingest", table, "--all-streams", "--close")
+                        .assertSuccess()
+                        .errors())
+                .doesNotContain("the cluster lacks");
+        assertThat(readRecord(table)).isEqualTo(expectedRecord + " 1,11,60");
     }
 
     @ParameterizedTest

@@ -97,23 +97,26 @@ class RotationTest extends SingleNodeFixture {
     }
 
     @Test
-    void aFileBetweenTwoRotationsIsNotPassed() throws Exception {
+    void aFileBetweenTwoRotationsIsRead() throws Exception {
         Path file = createUnreadRow("twice");
         Files.setLastModifiedTime(Files.move(file, Path.of(file + ".2")), FileTime.fromMillis(1000));
         Files.writeString(Path.of(file + ".1"), formatRows("6,1,60"));
         Files.writeString(file, formatRows("7,1,70", "9,1,90"));
-        assertRestartFails("twice", file);
-        assertThat(closeAndReadRecord("twice", "6,1,60")).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60");
+        try (CommandProcess _ = startFollowing("twice", file)) {
+            assertThat(readRecordUntil("twice", 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60 1,11,70");
+        }
     }
 
     @Test
-    void aFileThatIsRotatedAfterABadRowIsNotPassed() throws Exception {
+    void aFileThatIsRotatedAfterABadRowIsReadFirst() throws Exception {
         createTable("failed", 1);
         Path file = writeFile("1,1,10", "3,1,x");
         runCommand("ingest", "failed", file, "--follow").assertFailure("line 3");
-        Files.move(file, Path.of(file + ".1"));
+        appendText(Files.move(file, Path.of(file + ".1")), formatTime(5) + ",1,50\n");
         Files.writeString(file, formatRows("7,1,70", "9,1,90"));
-        assertRestartFails("failed", file);
+        try (CommandProcess _ = startFollowing("failed", file, "--on-error=skip")) {
+            assertThat(readRecordUntil("failed", 8)).isEqualTo("1,11,10 1,11,50 1,11,70");
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,16 +31,16 @@ final class FollowedFiles {
      * @param orderMillis a time at which it had the path
      * @param prefix null until a row has been read
      * @param firstRowTime BEGINNING until a row has been read
-     * @param isUnverified whether it must not be read under another name, where it may be a backup or an unrelated file
+     * @param hasFailed whether it has had bad input, so that its inode under another name may be an editor's backup
      */
     private record Entry(
             long orderMillis,
             FileIdentity identity,
             @Nullable FilePrefix prefix,
             long firstRowTime,
-            boolean isUnverified) {
-        Entry withIdentity(FileIdentity newIdentity, boolean isNowUnverified) {
-            return new Entry(orderMillis, newIdentity, prefix, firstRowTime, isNowUnverified);
+            boolean hasFailed) {
+        Entry withIdentity(FileIdentity newIdentity, boolean hasNowFailed) {
+            return new Entry(orderMillis, newIdentity, prefix, firstRowTime, hasNowFailed);
         }
     }
 
@@ -171,7 +172,7 @@ final class FollowedFiles {
                 deleteEntry(file);
                 continue;
             }
-            Path renamedPath = file.isUnverified() ? null : findRotatedFile(file);
+            Path renamedPath = file.hasFailed() ? findCopy(file) : findRotatedFile(file);
             if (renamedPath != null) {
                 messages.accept(path + " has been rotated; reading " + renamedPath + " first");
                 openFile = file;
@@ -221,8 +222,14 @@ final class FollowedFiles {
         if (prefix == null || (renamedPath != null && prefix.matchesFile(renamedPath, false))) {
             return renamedPath;
         }
+        return findCopy(file);
+    }
+
+    /** Returns the latest file that has a rotated name and the prefix of {@code file}. */
+    private @Nullable Path findCopy(Entry file) throws IOException {
+        FilePrefix prefix = file.prefix();
         for (Path copy : listRotatedFiles(file)) {
-            if (Files.isReadable(copy) && prefix.matchesFile(copy, RotatedFiles.isCompressed(copy))) {
+            if (prefix != null && Files.isReadable(copy) && prefix.matchesFile(copy, RotatedFiles.isCompressed(copy))) {
                 return copy;
             }
         }
@@ -243,7 +250,11 @@ final class FollowedFiles {
         for (Path unseenPath : unseenPaths) {
             FileIdentity identity = FileIdentity.readIdentity(unseenPath);
             if (identity != null) {
-                storeEntry(new Entry(finishedFile.orderMillis() + 1, identity, null, Timestamps.BEGINNING, true));
+                // A compressed file is created after its last modification.
+                long orderMillis = Math.min(
+                        Instant.parse(identity.creationTime()).toEpochMilli(),
+                        unseenPath.toFile().lastModified());
+                storeEntry(new Entry(orderMillis, identity, null, Timestamps.BEGINNING, false));
             }
         }
     }

@@ -158,7 +158,7 @@ final class IngestProgress implements AutoCloseable {
     void reportSharedSpan(Span span) {
         messages.accept(
                 "the rows before " + Timestamps.format(span.to())
-                        + " are divided between this input and another, as by a rotation. To send them, pass both files to one command");
+                        + " are divided between this input and another, as by a rotation. They are sent once both have been ingested as files");
     }
 
     /** Returns a reported hole that this method has not returned yet, or null. */

@@ -23,6 +23,7 @@ import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ final class RowIntake implements ChunkFilter {
     private long firstAcceptedRowHash;
     private final InputOverlaps overlaps;
     private final SharedSpans sharedSpans;
+    private final List<SharedSpans.SharedSpan> mergedSpans = new ArrayList<>();
 
     /** The resume boundary of each stream whose held rows were taken. */
     private final Map<String, Long> recoveredBoundaries = new HashMap<>();
@@ -232,18 +234,61 @@ final class RowIntake implements ChunkFilter {
     }
 
     /** Declares that the input ends after its last row, or at {@code boundary} if that is later. Every stream has its status. */
-    void endInput(long boundary) {
-        cutter.endInput(boundary);
+    void endInput(long boundary) throws InterruptedException {
         if (!hasInputEnded && hasMissingSpans()) {
-            for (Span span : sharedSpans.listIncompleteSpans(cutter.listCursors().stream()
-                    .map(cursor -> cursor.stream.name())
-                    .toList())) {
-                if (cutter.excludeMissingSpan(span)) {
-                    progress.reportSharedSpan(span);
+            resolveSharedSpans();
+        }
+        cutter.endInput(boundary);
+        hasInputEnded = true;
+    }
+
+    /** Call it once every segment is acknowledged. */
+    void deleteMergedParts() {
+        mergedSpans.forEach(sharedSpans::deleteParts);
+    }
+
+    /** Completes each missing span of which the input has only one part, or else leaves it missing. */
+    private void resolveSharedSpans() throws InterruptedException {
+        List<String> streams = cutter.listCursors().stream()
+                .map(cursor -> cursor.stream.name())
+                .toList();
+        long inputStart = cutter.getInputStart();
+        SpanSet mergedTimes = new SpanSet();
+        for (SharedSpans.SharedSpan shared : sharedSpans.listIncompleteSpans(streams)) {
+            Span span = shared.span();
+            List<SharedSpans.Part> parts = List.of();
+            if (options.mode() == IngestOptions.Mode.FILES) {
+                // The later input has every row after the span.
+                cutter.recordInputStart(span.to());
+                if (cutter.listCursors().stream().anyMatch(cursor -> cursor.hasMissingPart(span))) {
+                    sharedSpans.storePart(shared, inputStart, streams);
+                    parts = sharedSpans.readOtherParts(shared);
                 }
             }
+            for (SharedSpans.Part part : parts) {
+                mergePart(part, span);
+            }
+            if (!parts.isEmpty()) {
+                mergedSpans.add(shared);
+                mergedTimes.add(span.from(), span.to());
+            } else if (cutter.excludeMissingSpan(span)) {
+                progress.reportSharedSpan(span);
+            }
         }
-        hasInputEnded = true;
+        cutter.listCursors().stream()
+                .filter(cursor -> !streams.contains(cursor.stream.name()))
+                .forEach(cursor -> cursor.restrictToSpans(mergedTimes));
+    }
+
+    /** The held rows of a stream that only {@code part} covers stay in their spool. */
+    private void mergePart(SharedSpans.Part part, Span span) throws InterruptedException {
+        List<StreamDescription> newStreams = resolver.filterNewStreams(target.selectStreams(part.streams()));
+        if (!newStreams.isEmpty()) {
+            resolver.acquireStreams(newStreams);
+            resolver.resolveStreams(Long.MAX_VALUE);
+        }
+        cutter.recordInputStart(Math.max(span.from(), part.inputStart()));
+        sorter.addRows(announceRows(sharedSpans.selectNewRows(part, span)));
     }
 
     private void takeHeldRows() {
@@ -345,6 +390,9 @@ final class RowIntake implements ChunkFilter {
             StreamCursor cursor = getCursor(rows, row);
             cursor.announceRow(rows.times()[row]);
             hasNewRows |= rows.times()[row] >= cursor.resumePoint.boundary();
+        }
+        if (options.mode() == IngestOptions.Mode.FILES && hasMissingSpans()) {
+            sharedSpans.recordRows(rows);
         }
         return rows;
     }

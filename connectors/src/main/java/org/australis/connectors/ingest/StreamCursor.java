@@ -20,6 +20,7 @@ final class StreamCursor {
     private final SpanSet missingSpans = new SpanSet();
 
     private long boundary;
+    private boolean isRestricted;
     private long exclusionEnd = Timestamps.BEGINNING;
     private long latestRowTime = Timestamps.BEGINNING;
 
@@ -55,6 +56,20 @@ final class StreamCursor {
 
     List<Span> listMissingSpans() {
         return missingSpans.toList();
+    }
+
+    boolean hasMissingPart(Span span) {
+        return !missingSpans.intersect(span.from(), span.to()).isEmpty();
+    }
+
+    /** Sends nothing outside {@code spans}, since the input does not cover this stream. */
+    void restrictToSpans(SpanSet spans) {
+        isRestricted = true;
+        spans.findGaps(Timestamps.BEGINNING, Timestamps.END).forEach(span -> excludedSpans.add(span.from(), span.to()));
+    }
+
+    boolean isRestricted() {
+        return isRestricted;
     }
 
     /** Leaves the missing parts of {@code span} missing, and returns whether there are any. */

@@ -68,7 +68,9 @@ final class StreamPump {
     }
 
     int getStreamCount() {
-        return cutter.listCursors().size();
+        return (int) cutter.listCursors().stream()
+                .filter(cursor -> !cursor.isRestricted())
+                .count();
     }
 
     /**
@@ -121,6 +123,7 @@ final class StreamPump {
             feed.recordAcknowledgement(acknowledged.getStoredBoundary());
             feed.finishInput();
         }
+        intake.deleteMergedParts();
         recovery.reportMissingSpans(cutter.listCursors());
         recovery.deleteFinishedSpools(source, sorter.getNextTime());
         return true;
@@ -300,7 +303,7 @@ final class StreamPump {
             intendedBoundary = boundary;
             acknowledged.storeIntents(
                     cutter.listCursors().stream()
-                            .filter(cursor -> cursor.getLatestRowTime() >= sentBoundary)
+                            .filter(cursor -> !cursor.isRestricted() && cursor.getLatestRowTime() >= sentBoundary)
                             .map(cursor -> cursor.stream.name())
                             .toList(),
                     boundary);
