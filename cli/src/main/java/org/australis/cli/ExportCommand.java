@@ -1,6 +1,5 @@
 package org.australis.cli;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -123,7 +123,8 @@ final class ExportCommand implements Callable<Integer> {
     /** Returns the default of {@code --until}. Throws CONFLICT if a failure ends the record at or before {@code --from}. */
     private long resolveEnd(StableRecord.Frontier frontier) {
         if (!frontier.failure().isEmpty()) {
-            String message = "the stable record ends at " + Timestamps.format(frontier.time()) + ": " + frontier.failure();
+            String message =
+                    "the stable record ends at " + Timestamps.format(frontier.time()) + ": " + frontier.failure();
             if (from >= frontier.time()) {
                 throw new AustralisException(AustralisException.Code.CONFLICT, message);
             }
@@ -134,9 +135,11 @@ final class ExportCommand implements Callable<Integer> {
 
     /** Replicas trim independently, so the span is narrowed to what all of them retain. */
     private void compareReplicas(StableRecord stableRecord, List<String> nodes) throws IOException {
-StableRecord.Frontier frontier = stableRecord.getQuery().outputNodes().stream().map(stableRecord::fetchFrontier)
- .min(Comparator.comparingLong(StableRecord.Frontier::time)).orElseThrow();
-long end = until != null ? until : resolveEnd(frontier);
+        StableRecord.Frontier frontier = stableRecord.getQuery().outputNodes().stream()
+                .map(stableRecord::fetchFrontier)
+                .min(Comparator.comparingLong(StableRecord.Frontier::time))
+                .orElseThrow();
+        long end = until != null ? until : resolveEnd(frontier);
         Map<String, RecordDigest> digests = new TreeMap<>();
         do {
             for (String replica : nodes) {

@@ -66,14 +66,15 @@ class MemoryQuotaTest {
                     35,
                     10_000);
             assertThat(completedCount).isStrictlyBetween(0, QUERY_COUNT);
- verifyExportOfFailedQuery("burst5000_0", "memory quota");
- client.executeSql("DROP QUERY burst5000_0");
- verifyExportOfFailedQuery("burst5000_0", "the record ends at the failure");
- } }
+            verifyExportOfFailedQuery("burst5000_0", "memory quota");
+            client.executeSql("DROP QUERY burst5000_0");
+            verifyExportOfFailedQuery("burst5000_0", "the record ends at the failure");
+        }
+    }
 
- private void verifyExportOfFailedQuery(String query, String expectedReason) {
-   runCommand("export", query, "--from=1970-01-02", "--cluster", directory).assertFailure(expectedReason);
- }
+    private void verifyExportOfFailedQuery(String query, String expectedReason) {
+        runCommand("export", query, "--from=1970-01-02", "--cluster", directory).assertFailure(expectedReason);
+    }
 
     /** The burst has the size of the peak in the MeerTRAP sample. Its 891,780 pairs take twice the quota. */
     @Test

@@ -15,8 +15,8 @@ final class FrontierFinality {
     private List<String> replicas;
     private boolean isFinal;
 
-/** Whether this replica has joined running peers, and may not have reached their output yet. */
-private boolean isJoining;
+    /** Whether this replica has joined running peers, and may not have reached their output yet. */
+    private boolean isJoining;
     /** Input that was sent after this time is beyond all such output. */
     private long sinceNanos;
 
@@ -30,8 +30,8 @@ private boolean isJoining;
                 && query.isRunning()
                 && !query.getEntry().dropped()
                 && !query.getEntry().span().isRecomputed();
-isJoining = query.isAddedReplica(id.stage(), id.partition(), nodeName);
-sinceNanos = nowNanos;
+        isJoining = query.isAddedReplica(id.stage(), id.partition(), nodeName);
+        sinceNanos = nowNanos;
     }
 
     boolean isFinal(long loggedFrontier) {
@@ -39,19 +39,24 @@ sinceNanos = nowNanos;
     }
 
     /** As {@link #isFinal}, but also covers what the peers had delivered before this replica was added. */
-boolean includesDeliveredOutput(long loggedFrontier) {
- return (isFinal && !isJoining) || loggedFrontier >= query.getEntry().span().to();
-}
+    boolean includesDeliveredOutput(long loggedFrontier) {
+        return (isFinal && !isJoining)
+                || loggedFrontier >= query.getEntry().span().to();
+    }
 
-void recordStableOutput(long originNanos) {
-isJoining &= originNanos <= sinceNanos;
+    void recordStableOutput(long originNanos) {
+        isJoining &= originNanos <= sinceNanos;
         isFinal |= originNanos > sinceNanos;
     }
 
     void applyCatalog(long loggedFrontier, long nowNanos) {
         if (hasReachedFailure(nodeName, loggedFrontier)
                 && query.getFailures().entries().stream()
-                        .allMatch(entry -> !entry.isOfFragment(id.stage(), id.partition()) || entry.isFrontierFinal())) { isFinal = true; isJoining = false; }
+                        .allMatch(
+                                entry -> !entry.isOfFragment(id.stage(), id.partition()) || entry.isFrontierFinal())) {
+            isFinal = true;
+            isJoining = false;
+        }
         List<String> currentReplicas = query.getReplicas(id.stage(), id.partition());
         for (String node : replicas) {
             if (!currentReplicas.contains(node) && !hasReachedFailure(node, loggedFrontier)) {

@@ -141,9 +141,9 @@ final class InputChannel implements InputProgress {
     private MissingInput describeGap(long from, long to) {
         gapStart = from == gapReadEnd ? gapStart : from;
         gapReadEnd = to;
-long absentFrom = windows.grid().roundDown(to) > gapStart ? windows.grid().roundDown(gapStart) : gapStart;
-        return describeAbsence()
-                .withSpan(AbsentSpans.createOpenSpan(absentFrom, windows.lookback()));
+        long absentFrom =
+                windows.grid().roundDown(to) > gapStart ? windows.grid().roundDown(gapStart) : gapStart;
+        return describeAbsence().withSpan(AbsentSpans.createOpenSpan(absentFrom, windows.lookback()));
     }
 
     void close() {

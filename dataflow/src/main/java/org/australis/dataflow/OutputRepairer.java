@@ -113,8 +113,10 @@ final class OutputRepairer {
     /** Returns the start of the first damaged span that a peer may still have, or {@code Timestamps.END}. */
     long findUnresolvedDamageStart() {
         // The log of a record begins one lookback before the span that is read.
-long neededFrom = isRecord() ? query.getEntry().computeRecordStart() : Timestamps.BEGINNING;
-long start = Timestamps.END; for (int output = 0; output < outputs.size(); output++) { for (Span damage : outputs.get(output).findDamagedSpans(neededFrom, Timestamps.END)) {
+        long neededFrom = isRecord() ? query.getEntry().computeRecordStart() : Timestamps.BEGINNING;
+        long start = Timestamps.END;
+        for (int output = 0; output < outputs.size(); output++) {
+            for (Span damage : outputs.get(output).findDamagedSpans(neededFrom, Timestamps.END)) {
                 start = listPeerCandidates(output, damage).stream()
                         .mapToLong(candidate -> candidate.span().from())
                         .reduce(start, Math::min);

@@ -86,8 +86,13 @@ public final class IngestService implements LocalPartitions {
         rpc.register(
                 StreamMethods.DESCRIBE,
                 request -> coordinate(request.id(), coordinator -> coordinator.describe(request)));
-        rpc.register(StreamMethods.GET_RETAINED_FROM, request -> coordinate(request.id(), coordinator -> coordinator.getRetainedFrom(request, catalog.getSnapshot().getVersion())));
-rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinator::getBoundaries));
+        rpc.register(
+                StreamMethods.GET_RETAINED_FROM,
+                request -> coordinate(
+                        request.id(),
+                        coordinator -> coordinator.getRetainedFrom(
+                                request, catalog.getSnapshot().getVersion())));
+        rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinator::getBoundaries));
         rpc.register(
                 StreamMethods.LIST_CLOSED,
                 request -> coordinate(request.id(), coordinator -> coordinator.listClosedStreams(request)));

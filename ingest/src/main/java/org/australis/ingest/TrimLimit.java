@@ -1,11 +1,11 @@
 package org.australis.ingest;
 
-import org.australis.catalog.metadata.TrimSuspensionEntry;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.TrimSuspensionEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.transport.Endpoint;
@@ -27,8 +27,8 @@ final class TrimLimit {
     private final long changeIntervalNanos;
     private long lastLimit = Timestamps.BEGINNING;
     private long nextRequestNanos;
-private long suspensionVersion;
-private long suspensionDeadlineNanos;
+    private long suspensionVersion;
+    private long suspensionDeadlineNanos;
 
     TrimLimit(Endpoint endpoint, Catalog catalog, String table, long retentionNanos) {
         this.endpoint = endpoint;
@@ -45,10 +45,10 @@ private long suspensionDeadlineNanos;
     long requestLimit(long requestedLimit) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         if (snapshot.find(TrimSuspensionEntry.KIND, table) != null) {
- expireSuspension(snapshot);
- return Timestamps.BEGINNING;
-}
-long limit = TrimLimitEntry.findLimit(snapshot, table);
+            expireSuspension(snapshot);
+            return Timestamps.BEGINNING;
+        }
+        long limit = TrimLimitEntry.findLimit(snapshot, table);
         long now = endpoint.monotonicNanos();
         if (limit != lastLimit) {
             lastLimit = limit;
@@ -61,8 +61,8 @@ long limit = TrimLimitEntry.findLimit(snapshot, table);
             Transaction transaction = Transaction.create();
             transaction.requireUnchanged(snapshot, TrimLimitEntry.KIND, table);
             transaction.put(TrimLimitEntry.KIND, table, new TrimLimitEntry(requestedLimit));
-submitChange(transaction);
-}
+            submitChange(transaction);
+        }
         return limit;
     }
 
@@ -82,7 +82,9 @@ submitChange(transaction);
     }
 
     private void submitChange(Transaction transaction) {
-        Futures.addCallbacks(catalog.submit(transaction), _ -> {},
+        Futures.addCallbacks(
+                catalog.submit(transaction),
+                _ -> {},
                 error -> LOG.debug("Cannot raise the trim limit of table {}: {}", table, error.getMessage()));
     }
 }

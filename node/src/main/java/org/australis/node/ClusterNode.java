@@ -1,6 +1,5 @@
 package org.australis.node;
 
-import org.australis.node.admin.PauseGuard;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,7 @@ import org.australis.ingest.IngestService;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
 import org.australis.node.admin.DrainFencer;
+import org.australis.node.admin.PauseGuard;
 import org.australis.node.admin.PlanUpgrader;
 import org.australis.node.admin.QueryRecoverer;
 import org.australis.node.admin.RecordRecomputer;
@@ -126,10 +126,10 @@ public final class ClusterNode {
     }
 
     public PauseGuard createPauseGuard() {
- return new PauseGuard(endpoint.environment(), catalog);
-}
+        return new PauseGuard(endpoint.environment(), catalog);
+    }
 
-public Catalog getCatalog() {
+    public Catalog getCatalog() {
         return catalog;
     }
 

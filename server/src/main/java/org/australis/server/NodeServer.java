@@ -1,6 +1,5 @@
 package org.australis.server;
 
-import org.australis.node.admin.PauseGuard;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -10,6 +9,7 @@ import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
 import org.australis.node.ClusterNode;
+import org.australis.node.admin.PauseGuard;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ListenAddresses;
 import org.australis.runtime.ProcessEnvironment;
@@ -52,7 +52,8 @@ public final class NodeServer implements AutoCloseable {
         client = AustralisClient.attach(process, endpoint);
         NodeMetrics metrics = new NodeMetrics(process, clusterNode);
         PauseGuard pauseGuard = process.compute(clusterNode::createPauseGuard).join();
-router = new ApiRouter(client, new LocalNode(process, endpoint, clusterNode, client, pauseGuard), metrics::formatMetrics);
+        router = new ApiRouter(
+                client, new LocalNode(process, endpoint, clusterNode, client, pauseGuard), metrics::formatMetrics);
         httpServer = HttpServer.start(
                 ListenAddresses.selectAddress(httpAddress.getHostString(), httpAddress.getPort(), tls != null),
                 tls,

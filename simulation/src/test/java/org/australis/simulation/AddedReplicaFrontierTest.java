@@ -15,7 +15,8 @@ class AddedReplicaFrontierTest extends FailingQueryFixture {
         List<String> replicas = listReplicas();
         replicas.forEach(node -> script.world.getProcess(node).crash());
         script.world.runUntil(() -> listReplicas().size() > replicas.size(), 120 * SECOND);
-        listReplicas().stream().filter(node -> !replicas.contains(node))
+        listReplicas().stream()
+                .filter(node -> !replicas.contains(node))
                 .forEach(node -> script.world.getProcess(node).delayBackground(10 * SECOND));
         script.world.runFor(SECOND);
 
@@ -26,6 +27,9 @@ class AddedReplicaFrontierTest extends FailingQueryFixture {
     }
 
     private QueryStatus fetchStatus() {
-        return script.cluster.await(script.cluster.getAdmin().getStatus("q")).queries().getFirst();
+        return script.cluster
+                .await(script.cluster.getAdmin().getStatus("q"))
+                .queries()
+                .getFirst();
     }
 }

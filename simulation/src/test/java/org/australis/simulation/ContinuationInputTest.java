@@ -1,9 +1,5 @@
 package org.australis.simulation;
 
-import org.australis.catalog.metadata.QueryFailures;
-import org.australis.testkit.SimulatedDisk;
-import java.util.function.Consumer;
-import org.australis.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.australis.core.time.Timestamps.BEGINNING;
@@ -11,6 +7,10 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
+import java.util.function.Consumer;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.testkit.SimulatedDisk;
+import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 
 /** A continuation releases no input that the record of its failed version still needs. */
@@ -28,12 +28,17 @@ class ContinuationInputTest extends FailingQueryFixture {
     @Test
     void statementWaitsForTheSyncThatFollowsTheFailure() {
         createQuery(PAIRS);
-        List<SimulatedDisk> disks = listReplicas().stream().map(node -> script.world.getProcess(node).getDisk()).toList();
+        List<SimulatedDisk> disks = listReplicas().stream()
+                .map(node -> script.world.getProcess(node).getDisk())
+                .toList();
         script.cluster.executeSql(REPLACEMENT.replace("q AS", "q WITH (start = '1970-01-01 00:01:00') AS"));
         disks.forEach(disk -> disk.setSyncLatency(SECOND / 3));
         sendSeconds(3);
         commitBurst();
-        script.world.runUntil(() -> !QueryFailures.listFailedReaders(script.cluster.getCatalog(), READINGS).isEmpty(), 10 * SECOND);
+        script.world.runUntil(
+                () -> !QueryFailures.listFailedReaders(script.cluster.getCatalog(), READINGS)
+                        .isEmpty(),
+                10 * SECOND);
 
         script.cluster.executeSql(REPLACEMENT);
 
@@ -62,11 +67,11 @@ class ContinuationInputTest extends FailingQueryFixture {
 
         Throwable refusal = catchThrowable(() -> script.cluster.executeSql(REPLACEMENT));
         for (String name : recordNodes) {
- SimulatedProcess node = script.world.getProcess(name);
- node.powerOff();
- node.getDisk().releaseSyncs();
- node.restart();
-}
+            SimulatedProcess node = script.world.getProcess(name);
+            node.powerOff();
+            node.getDisk().releaseSyncs();
+            node.restart();
+        }
         sendSeconds(20);
         script.cluster.executeSql(REPLACEMENT);
         sendSeconds(20);

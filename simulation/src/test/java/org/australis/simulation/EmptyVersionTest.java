@@ -19,13 +19,16 @@ class EmptyVersionTest extends FailingQueryFixture {
 
     @Test
     void versionWithoutOutputDoesNotBlockTheDrainOfADeadNode() {
-        String select = "SELECT SUM(amount) OVER (ORDER BY ts RANGE INTERVAL '10' SECOND PRECEDING) AS amount_sum FROM readings";
+        String select =
+                "SELECT SUM(amount) OVER (ORDER BY ts RANGE INTERVAL '10' SECOND PRECEDING) AS amount_sum FROM readings";
         script.createQuery("q", "regions = 'r2,r3', start = '1970-01-02 00:00:00'", select);
         String node = listReplicas().getLast();
         script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (regions = 'r1') AS " + select);
         sendSeconds(20);
         script.world.getProcess(node).crash();
-        script.cluster.listReplicas("q@1", -1).stream().filter(peer -> !peer.equals(node)).forEach(peer -> script.world.getProcess(peer).restart());
+        script.cluster.listReplicas("q@1", -1).stream()
+                .filter(peer -> !peer.equals(node))
+                .forEach(peer -> script.world.getProcess(peer).restart());
 
         drainNode(node);
         sendSeconds(120);

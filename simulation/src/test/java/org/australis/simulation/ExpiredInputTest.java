@@ -1,8 +1,5 @@
 package org.australis.simulation;
 
-import org.australis.catalog.metadata.TrimSuspensionEntry;
-import org.australis.catalog.metadata.TrimLimitEntry;
-import org.australis.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.BEGINNING;
@@ -11,7 +8,10 @@ import static org.australis.simulation.ScriptedCluster.MARKERS;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.TrimSuspensionEntry;
 import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,11 +26,17 @@ class ExpiredInputTest extends FailingQueryFixture {
         script.createStream(MARKERS, 2);
         script.createQuery("blocked", "start = 'earliest'", PAIRS.replace("readings b", "markers b"));
         for (int second = 0; second < MARKER_COUNT; second += 60) {
-            script.commitSegment(2, second, second + 60,
-                    IntStream.range(second, second + 60).mapToObj(time -> new Reading(time, time)).toArray(Reading[]::new));
+            script.commitSegment(
+                    2,
+                    second,
+                    second + 60,
+                    IntStream.range(second, second + 60)
+                            .mapToObj(time -> new Reading(time, time))
+                            .toArray(Reading[]::new));
             script.world.runFor(2 * SECOND);
         }
-        assertThat(TrimLimitEntry.findLimit(script.cluster.getCatalog(), MARKERS)).isGreaterThan(600 * SECOND);
+        assertThat(TrimLimitEntry.findLimit(script.cluster.getCatalog(), MARKERS))
+                .isGreaterThan(600 * SECOND);
     }
 
     @Test
@@ -51,12 +57,14 @@ class ExpiredInputTest extends FailingQueryFixture {
         assertThat(replacement).isCompletedExceptionally();
         assertThat(script.showQueries()).extracting(row -> row.get(1)).containsExactly("running", "failed");
         assertThat(script.cluster.getCatalog().list(TrimSuspensionEntry.KIND)).isEmpty();
-        assertThatThrownBy(() -> script.cluster.executeSql(MARKER_REPLACEMENT)).hasMessageContaining("accept the gap with start");
+        assertThatThrownBy(() -> script.cluster.executeSql(MARKER_REPLACEMENT))
+                .hasMessageContaining("accept the gap with start");
     }
 
     /** Pauses the coordinator after it has asked the partitions, while it waits for the status of a paused replica. */
     private CompletableFuture<?> releaseInputDuringReplacement(long pauseNanos) {
-        SimulatedProcess coordinator = script.world.getProcess(script.cluster.getConfig().catalogVoters().getFirst());
+        SimulatedProcess coordinator = script.world.getProcess(
+                script.cluster.getConfig().catalogVoters().getFirst());
         SimulatedProcess replica = script.world.getProcess(listReplicas().getLast());
         replica.pause();
         CompletableFuture<?> replacement = script.cluster.getAdmin().executeSql(MARKER_REPLACEMENT);

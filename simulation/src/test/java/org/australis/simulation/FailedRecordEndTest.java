@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /** A reader learns that a failure has ended the record. */
 class FailedRecordEndTest extends FailingQueryFixture {
-    private static final String DROP_AFTER_FAILURE = "the record ends at the failure of query q, after which it was dropped";
+    private static final String DROP_AFTER_FAILURE =
+            "the record ends at the failure of query q, after which it was dropped";
 
     @Test
     void dropDoesNotHideTheFailure() {
@@ -99,6 +100,10 @@ class FailedRecordEndTest extends FailingQueryFixture {
     }
 
     private String fetchRecordFailure() {
-        return script.cluster.await(script.cluster.getAdmin().getStatus("q")).queries().getFirst().recordFailure();
+        return script.cluster
+                .await(script.cluster.getAdmin().getStatus("q"))
+                .queries()
+                .getFirst()
+                .recordFailure();
     }
 }

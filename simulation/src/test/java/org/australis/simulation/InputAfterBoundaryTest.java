@@ -22,7 +22,13 @@ class InputAfterBoundaryTest extends FailingQueryFixture {
         script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + SELECT_FORMAT.formatted("WHERE amount = 0"));
         script.world.runFor(2 * SECOND);
 
-        script.commitSegment(1, 30, 50, IntStream.range(0, 1000).mapToObj(amount -> new Reading(45, amount)).toArray(Reading[]::new));
+        script.commitSegment(
+                1,
+                30,
+                50,
+                IntStream.range(0, 1000)
+                        .mapToObj(amount -> new Reading(45, amount))
+                        .toArray(Reading[]::new));
         script.world.runFor(15 * SECOND);
         script.commitSegment(2, 10, 50, new Reading(29, 2));
 

@@ -1,14 +1,15 @@
 package org.australis.simulation;
 
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.australis.simulation.workload.QuerySpec;
-import org.australis.simulation.workload.QueryTemplate;
-import org.australis.testkit.SimulatedWorld;
-import org.australis.simulation.workload.Topology;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OneWaySplitTest {
     /**

@@ -1,14 +1,14 @@
 package org.australis.simulation;
 
-import org.australis.transport.rpc.CallerCheck;
-import org.australis.client.admin.AdminClient;
-import org.australis.transport.Endpoint;
-import org.australis.node.admin.PauseGuard;
-import org.australis.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import org.australis.client.admin.AdminClient;
+import org.australis.node.admin.PauseGuard;
+import org.australis.testkit.SimulatedProcess;
+import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.CallerCheck;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -108,20 +108,25 @@ class RecomputedRecordTest {
     void readerOfAQueryThatAnEarlierReleaseDroppedGetsEveryRowOrTheGap() {
         RecordReader reader = readDamagedRecordWithoutStoredEnd();
 
-        assertThat(reader.getFailure()).containsPattern(reader.getStableRows().size() == 30 ? "was dropped" : "has a gap.*retained from 1970");
+        assertThat(reader.getFailure())
+                .containsPattern(reader.getStableRows().size() == 30 ? "was dropped" : "has a gap.*retained from 1970");
     }
 
     @Test
     void recordIsRecomputedAgainIfItsFinishedRepairIsLost() {
         createQuery(2);
         // A node scrubs one replica per second, so these delay the deletion of the repair.
-        IntStream.range(0, 20).forEach(index -> script.cluster.executeSql(
-                "CREATE QUERY other_" + index + " WITH (replicas = " + script.listNodeNames().size() + ") AS SELECT amount FROM markers"));
+        IntStream.range(0, 20)
+                .forEach(index -> script.cluster.executeSql("CREATE QUERY other_" + index + " WITH (replicas = "
+                        + script.listNodeNames().size() + ") AS SELECT amount FROM markers"));
         sendSeconds(60);
         script.cluster.executeSql("DROP QUERY q");
         script.world.runFor(15 * SECOND);
         eraseRecordNodes();
-        script.world.runUntil(() -> script.cluster.getCatalog().list(QueryEntry.KIND).stream().anyMatch(entry -> entry.isRepair() && entry.dropped()), 60 * SECOND);
+        script.world.runUntil(
+                () -> script.cluster.getCatalog().list(QueryEntry.KIND).stream()
+                        .anyMatch(entry -> entry.isRepair() && entry.dropped()),
+                60 * SECOND);
 
         eraseRecordNodes();
         RecordReader reader = script.subscribe("q", BEGINNING);
@@ -153,9 +158,10 @@ class RecomputedRecordTest {
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runFor(20 * SECOND);
 
-        return reader; }
+        return reader;
+    }
 
- private void createQuery(int replicaCount) {
+    private void createQuery(int replicaCount) {
         script.createStream(READINGS, 1);
         script.createQuery("q", "replicas = " + replicaCount, WINDOW_COUNTS);
     }

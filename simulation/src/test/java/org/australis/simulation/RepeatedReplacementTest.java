@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.simulation.ScriptedCluster.Reading;
-import org.australis.simulation.workload.Row;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,9 +13,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** After a restore, replacements are repeated before their input, with their original boundaries. */
 class RepeatedReplacementTest {
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT %d * COUNT(*) AS product" + ScriptedCluster.TUMBLING_WINDOWS,
-        "SELECT %d * LAG(amount) OVER (ORDER BY ts) AS product FROM readings"})
+    @ValueSource(
+            strings = {
+                "SELECT %d * COUNT(*) AS product" + ScriptedCluster.TUMBLING_WINDOWS,
+                "SELECT %d * LAG(amount) OVER (ORDER BY ts) AS product FROM readings"
+            })
     void boundaryOptionReproducesTheRecord(String selectFormat) {
         ScriptedCluster original = ScriptedCluster.startWithStreams(1, 1);
         ScriptedCluster restored = ScriptedCluster.startWithStreams(1, 1);
@@ -26,7 +27,8 @@ class RepeatedReplacementTest {
         for (int second : List.of(13, 26)) {
             commitSeconds(original, second - 13, second);
             original.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + selectFormat.formatted(second));
-            restored.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01 00:00:" + second + "') AS " + selectFormat.formatted(second));
+            restored.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01 00:00:" + second
+                    + "') AS " + selectFormat.formatted(second));
         }
         commitSeconds(original, 26, 50);
         commitSeconds(restored, 5, 50);
@@ -39,17 +41,24 @@ class RepeatedReplacementTest {
     @Test
     void boundaryThatTheInputHasPassedIsRefused() {
         ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
-        String statement = "CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01 00:00:03') AS SELECT amount FROM readings";
+        String statement =
+                "CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01 00:00:03') AS SELECT amount FROM readings";
         assertThatThrownBy(() -> script.cluster.executeSql(statement)).hasMessageContaining("no query to replace");
         script.createQuery("q", "replicas = 2", "SELECT amount FROM readings");
         commitSeconds(script, 0, 5);
 
-        assertThatThrownBy(() -> script.cluster.executeSql(statement)).hasMessageContaining("the earliest boundary is 1970-01-01T00:00:05Z");
+        assertThatThrownBy(() -> script.cluster.executeSql(statement))
+                .hasMessageContaining("the earliest boundary is 1970-01-01T00:00:05Z");
         assertThat(script.showQueries()).hasSize(1);
     }
 
     private static void commitSeconds(ScriptedCluster script, int fromSecond, int toSecond) {
-        script.commitSegment(1, fromSecond, toSecond,
-                IntStream.range(fromSecond, toSecond).mapToObj(second -> new Reading(second, second)).toArray(Reading[]::new));
+        script.commitSegment(
+                1,
+                fromSecond,
+                toSecond,
+                IntStream.range(fromSecond, toSecond)
+                        .mapToObj(second -> new Reading(second, second))
+                        .toArray(Reading[]::new));
     }
 }

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 /** A query fails at second 3, and is replaced with a later start. */
 class SkippedFailureTest extends FailingQueryFixture {
-    private static final String SKIPPING_REPLACEMENT = REPLACEMENT.replace("q AS", "q WITH (start = '1970-01-01 00:00:05') AS");
+    private static final String SKIPPING_REPLACEMENT =
+            REPLACEMENT.replace("q AS", "q WITH (start = '1970-01-01 00:00:05') AS");
 
     @Test
     void versionThatFailsAgainReleasesItsInput() {
@@ -20,8 +21,13 @@ class SkippedFailureTest extends FailingQueryFixture {
         script.cluster.executeSql(SKIPPING_REPLACEMENT);
         outlastRetention();
 
-        assertThat(TrimLimitEntry.findLimit(script.cluster.getCatalog(), READINGS)).isGreaterThan(600 * SECOND);
-        assertThat(script.cluster.await(script.cluster.getAdmin().getStatus("q")).queries().getFirst().stableFrontier())
+        assertThat(TrimLimitEntry.findLimit(script.cluster.getCatalog(), READINGS))
+                .isGreaterThan(600 * SECOND);
+        assertThat(script.cluster
+                        .await(script.cluster.getAdmin().getStatus("q"))
+                        .queries()
+                        .getFirst()
+                        .stableFrontier())
                 .isEqualTo(nextSecond * SECOND);
         assertRecordEndsAfter(rows, "stopped before 1970-01-01T00:00:05Z");
         RecordReader reader = script.subscribe("q", 5 * SECOND);

@@ -1,16 +1,16 @@
 package org.australis.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.australis.catalog.metadata.QueryEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import org.australis.catalog.metadata.QueryEntry;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replaces a query with an unbounded lookback whose new version cannot read all of the old one's input. */
 class UnboundedReplacementTest {
-private static final String COUNTS = "SELECT COUNT(*) AS row_count" + ScriptedCluster.TUMBLING_WINDOWS;
+    private static final String COUNTS = "SELECT COUNT(*) AS row_count" + ScriptedCluster.TUMBLING_WINDOWS;
     private static final String THROTTLED_COUNTS = """
             WITH kept AS (SELECT ts FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '0.5' SECOND)))
             SELECT COUNT(*) AS row_count
@@ -42,8 +42,9 @@ private static final String COUNTS = "SELECT COUNT(*) AS row_count" + ScriptedCl
             script.sendSecond(1, second);
             script.world.runFor(SECOND);
             if (second == 13) {
-                script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:13Z') AS"
-                        + " SELECT CAST(1 AS BIGINT) AS row_count FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))");
+                script.cluster.executeSql(
+                        "CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:13Z') AS"
+                                + " SELECT CAST(1 AS BIGINT) AS row_count FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))");
             } else if (second == 15) {
                 script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select);
             }
@@ -52,7 +53,8 @@ private static final String COUNTS = "SELECT COUNT(*) AS row_count" + ScriptedCl
         script.waitUntilStable(reader, 40);
         long boundary = script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart();
         assertThat(boundary).isLessThan(30 * SECOND);
-        assertThat(reader.getStableRows()).filteredOn(row -> row.time() >= boundary)
+        assertThat(reader.getStableRows())
+                .filteredOn(row -> row.time() >= boundary)
                 .map(row -> row.values().toString())
                 .containsOnly("[10]")
                 .hasSize(4 - (int) (boundary / (10 * SECOND)));

@@ -96,7 +96,7 @@ class UpgradedMembershipTest {
                     "regions = 'r1,r2'",
                     "SELECT HEALPIX(8, a.amount, b.amount) AS cell FROM readings a JOIN readings b"
                             + " ON a.amount = -b.amount AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '1' MINUTE");
-putFormerPlan(transaction, name + "_pairs");
+            putFormerPlan(transaction, name + "_pairs");
         }
         script.commitSegment(
                 1,
@@ -125,7 +125,9 @@ putFormerPlan(transaction, name + "_pairs");
     @Test
     void planWithALongLookbackIsReplacedWithoutReadingALongBacklog() {
         script.createStream(READINGS, 1);
-        RecordReader reader = script.createQuery("cells", "replicas = 2",
+        RecordReader reader = script.createQuery(
+                "cells",
+                "replicas = 2",
                 "SELECT COUNT(HEALPIX(8, amount, amount)) OVER (ORDER BY ts RANGE INTERVAL '1' HOUR PRECEDING) AS cell_count FROM readings");
         script.commitSegment(1, 0, 7200, new Reading(5000, 1), new Reading(6900, 1));
         Transaction transaction = Transaction.create();
@@ -133,7 +135,12 @@ putFormerPlan(transaction, name + "_pairs");
         commitTransaction(transaction);
         script.world.runFor(10 * SECOND);
 
-        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "cells").span().inputFrom()).isEqualTo(6900 * SECOND);
+        assertThat(script.cluster
+                        .getCatalog()
+                        .get(QueryEntry.KIND, "cells")
+                        .span()
+                        .inputFrom())
+                .isEqualTo(6900 * SECOND);
         assertThat(script.showQueries()).map(row -> row.get(1)).containsExactly("outdated", "finishing");
 
         script.commitSegment(1, 7200, 11_000, new Reading(8000, 1), new Reading(10_500, 1), new Reading(10_900, 1));
@@ -144,14 +151,12 @@ putFormerPlan(transaction, name + "_pairs");
     }
 
     private void putFormerPlan(Transaction transaction, String name) {
-            QueryEntry query = script.cluster.getCatalog().get(QueryEntry.KIND, name);
-            String json = new String(Json.encode(query), StandardCharsets.UTF_8).replace("HEALPIX_V2", "HEALPIX");
-            transaction.put(
-                    QueryEntry.KIND,
-                    query.name(),
-                    Json.decode(json.getBytes(StandardCharsets.UTF_8), QueryEntry.class));
-            transaction.delete(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query));
-}
+        QueryEntry query = script.cluster.getCatalog().get(QueryEntry.KIND, name);
+        String json = new String(Json.encode(query), StandardCharsets.UTF_8).replace("HEALPIX_V2", "HEALPIX");
+        transaction.put(
+                QueryEntry.KIND, query.name(), Json.decode(json.getBytes(StandardCharsets.UTF_8), QueryEntry.class));
+        transaction.delete(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query));
+    }
 
     private void commitTransaction(Transaction transaction) {
         script.cluster.await(script.cluster.getNode("r2-n1").getCatalog().submit(transaction));

@@ -124,7 +124,12 @@ final class QueryVerifier implements AutoCloseable {
     /** Checks that a start only removes rows, and that the planned lookback is enough. */
     private void verifyStart(QueryPlan plan, Batch fullResult, Batch result, long start, String description) {
         QueryPlan unlimited = new QueryPlan(
-                plan.schema(), plan.scans(), plan.stages(), plan.referenceTables(), 3600 * Timestamps.SECOND, plan.startDuration());
+                plan.schema(),
+                plan.scans(),
+                plan.stages(),
+                plan.referenceTables(),
+                3600 * Timestamps.SECOND,
+                plan.startDuration());
         List<String> rows = DuckDbOracle.formatRows(plan.schema(), result);
         assertThat(rows)
                 .as("from start %d: %s", start, description)
@@ -134,9 +139,10 @@ final class QueryVerifier implements AutoCloseable {
             return;
         }
         long boundary = start + plan.startDuration();
-assertThat(RowHash.computeDigest(result.slice(boundary, Timestamps.END))).as("from start %d, after %d: %s", start, boundary, description)
- .isEqualTo(RowHash.computeDigest(fullResult.slice(boundary, Timestamps.END)));
-if (Stream.of("TUMBLE", "HOP", "CUMULATE").noneMatch(description::contains)) {
+        assertThat(RowHash.computeDigest(result.slice(boundary, Timestamps.END)))
+                .as("from start %d, after %d: %s", start, boundary, description)
+                .isEqualTo(RowHash.computeDigest(fullResult.slice(boundary, Timestamps.END)));
+        if (Stream.of("TUMBLE", "HOP", "CUMULATE").noneMatch(description::contains)) {
             assertThat(rows).as("from start %d: %s", start, description).isEqualTo(fullRows);
         } else {
             assertThat(new HashSet<>(fullRows).containsAll(rows))

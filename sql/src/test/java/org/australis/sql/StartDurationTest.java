@@ -1,20 +1,18 @@
 package org.australis.sql;
 
-import org.australis.engine.plan.Placement;
-import org.australis.engine.PipelineOptions;
-import org.australis.sql.LocalQuery;
-import org.australis.core.batch.RowHash;
-import org.australis.core.time.Timestamps;
-import org.australis.core.batch.Batch;
-import org.australis.engine.plan.QueryPlan;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.Placement;
+import org.australis.engine.plan.QueryPlan;
 import org.junit.jupiter.api.Test;
 
 /** From its start plus {@link QueryPlan#startDuration} on, a plan has the output that it has with the earliest start. */
@@ -40,7 +38,7 @@ class StartDurationTest {
             "SELECT l.ts, l.k, s.x FROM a l LEFT JOIN @ s ON l.k = s.k AND s.ts BETWEEN l.ts - INTERVAL '1' SECOND AND l.ts - #",
             "SELECT * FROM @ l WHERE NOT EXISTS (SELECT 1 FROM @ s WHERE l.k = s.k AND s.ts BETWEEN l.ts + # AND l.ts + INTERVAL '1' SECOND)",
             "SELECT l.ts, l.k, s.x FROM @ l JOIN c FOR SYSTEM_TIME AS OF l.ts - # AS s ON l.k = s.k",
-"SELECT l.ts, l.k, s.x FROM @ l JOIN c FOR SYSTEM_TIME AS OF l.ts + # AS s ON l.k = s.k");
+            "SELECT l.ts, l.k, s.x FROM @ l JOIN c FOR SYSTEM_TIME AS OF l.ts + # AS s ON l.k = s.k");
 
     private static final List<String> TIME_EXPRESSIONS = List.of("ts", "ts - #", "ts + #", "FLOOR(ts TO SECOND)");
 
@@ -57,7 +55,8 @@ class StartDurationTest {
                 input = "result" + depth;
                 relations.add(input + " AS (" + operator.replace("@", "shifted" + depth) + ")");
             }
-            String select = Pattern.compile("#").matcher(relations + " SELECT * FROM " + input)
+            String select = Pattern.compile("#")
+                    .matcher(relations + " SELECT * FROM " + input)
                     .replaceAll(_ -> "INTERVAL '" + 200 * random.nextInt(1, 4) + "' MILLISECOND");
             verifyQuery(select, seed);
         }
@@ -80,13 +79,15 @@ class StartDurationTest {
 
     private static void verifyQuery(String select, int seed) {
         SplittableRandom random = new SplittableRandom(~seed);
-        QueryPlan plan = TestTables.planQuery(select, random.nextBoolean() ? Placement.FUSED : Placement.STAGED, random.nextInt(1, 3));
+        QueryPlan plan = TestTables.planQuery(
+                select, random.nextBoolean() ? Placement.FUSED : Placement.STAGED, random.nextInt(1, 3));
         Map<String, Batch> rowsByTable = TestTables.generateRows(seed);
         Batch fullResult = runFromStart(plan, rowsByTable, Timestamps.BEGINNING);
         for (int index = 0; index < START_COUNT; index++) {
             long start = TestTables.drawTime(random, 1);
             long boundary = start + plan.startDuration();
-            assertThat(RowHash.computeDigest(runFromStart(plan, rowsByTable, start).slice(boundary, Timestamps.END)))
+            assertThat(RowHash.computeDigest(
+                            runFromStart(plan, rowsByTable, start).slice(boundary, Timestamps.END)))
                     .as("seed %d, start %d, boundary %d: %s", seed, start, boundary, select)
                     .isEqualTo(RowHash.computeDigest(fullResult.slice(boundary, Timestamps.END)));
         }

@@ -1,10 +1,10 @@
 package org.australis.catalog.metadata;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.schema.KeyTolerance;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What identifies a query and its alerts across all of its versions. It is stored under the query's name once the query
@@ -13,7 +13,10 @@ import org.australis.core.schema.KeyTolerance;
  * @param firstId the id of the first version, whose own entry retention can delete
  * @param start the start of the first version; null in catalog formats before 5
  */
-public record QueryIdentityEntry(long firstId, List<KeyTolerance> keyTolerances, @Nullable Long start) {
+public record QueryIdentityEntry(
+        long firstId,
+        List<KeyTolerance> keyTolerances,
+        @Nullable Long start) {
     public static final CatalogKind<QueryIdentityEntry> KIND =
             new CatalogKind<>("query_identity", QueryIdentityEntry.class);
 
@@ -31,12 +34,15 @@ public record QueryIdentityEntry(long firstId, List<KeyTolerance> keyTolerances,
                 predecessor.isEmpty()
                         ? oldest.id()
                         : Long.parseLong(predecessor.substring(predecessor.lastIndexOf('@') + 1)),
-                List.of(), oldest.start());
+                List.of(),
+                oldest.start());
     }
 
     /** Returns the start of the query that {@code version} belongs to. A version with an unbounded lookback can have a later one. */
     public static long resolveStart(CatalogSnapshot snapshot, QueryEntry version) {
         QueryIdentityEntry stored = snapshot.find(KIND, version.resolveQueryName());
-        return stored != null && stored.start != null ? stored.start : version.listVersions(snapshot).getFirst().start();
+        return stored != null && stored.start != null
+                ? stored.start
+                : version.listVersions(snapshot).getFirst().start();
     }
 }

@@ -25,7 +25,8 @@ public record RecordEndEntry(long end, long maxEnd, List<Integer> streamCounts, 
                         .map(scan -> snapshot.get(TableEntry.KIND, scan.table())
                                 .streams()
                                 .size())
-                        .toList(), false);
+                        .toList(),
+                false);
     }
 
     public static @Nullable RecordEndEntry find(CatalogSnapshot snapshot, QueryEntry version) {

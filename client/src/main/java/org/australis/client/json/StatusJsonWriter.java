@@ -92,7 +92,7 @@ public final class StatusJsonWriter {
         writeBlockers(query.blockers());
         generator.writeNumberField("scan_error_count", query.scanErrorCount());
         generator.writeStringField("record_failure", query.recordFailure());
-generator.writeStringField("plan_problem", query.planProblem());
+        generator.writeStringField("plan_problem", query.planProblem());
         generator.writeObjectField("stages", query.stages());
         generator.writeArrayFieldStart("fragments");
         for (FragmentStatus fragment : query.fragments()) {

@@ -71,8 +71,8 @@ public final class QuerySubscription {
     private long lastBacklogNanos = Long.MIN_VALUE;
 
     private long outputEnd = Timestamps.BEGINNING;
-/** The newest origin of a segment that has extended the output. A revision can have a newer one. */
-private long outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
+    /** The newest origin of a segment that has extended the output. A revision can have a newer one. */
+    private long outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
 
     private long lastEventNanos;
     private long nextDescribeNanos;
@@ -224,7 +224,7 @@ private long outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
         }
         disconnect();
         Objects.requireNonNull(merger).discardFrom(boundary);
-outputEnd = Math.min(outputEnd, boundary);
+        outputEnd = Math.min(outputEnd, boundary);
         sequencer = createSequencer(described.versions().getLast(), previous.getStableFrontier());
         sequencer.adoptProgress(previous, boundary);
     }
@@ -286,8 +286,8 @@ outputEnd = Math.min(outputEnd, boundary);
     private void openFeed(AdminMethods.QueryDescription description, long start) {
         disconnect();
         deleteFeed();
-outputEnd = Timestamps.BEGINNING;
-feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities());
+        outputEnd = Timestamps.BEGINNING;
+        feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities());
         merger = new VersionMerger(
                 feed,
                 index -> new Overlay(
@@ -340,9 +340,9 @@ feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities()
                 lastBacklogNanos = endpoint.monotonicNanos();
             }
             if (segment.to() > outputEnd) {
-outputEnd = segment.to();
-outputEndOriginNanos = Math.max(outputEndOriginNanos, originNanos);
-}
+                outputEnd = segment.to();
+                outputEndOriginNanos = Math.max(outputEndOriginNanos, originNanos);
+            }
             if (statusTracker.isStalled()) {
                 updateStall();
             }

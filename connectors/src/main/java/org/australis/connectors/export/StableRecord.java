@@ -58,7 +58,8 @@ public final class StableRecord {
         if (!status.recordReachable()) {
             throw createUnreachableError(node);
         }
-        long time = node == null ? status.stableFrontier()
+        long time = node == null
+                ? status.stableFrontier()
                 : status.fragments().stream()
                         .filter(replica -> replica.queryId() == query.id()
                                 && replica.stage() == query.outputStage()
@@ -66,7 +67,7 @@ public final class StableRecord {
                         .mapToLong(replica -> Math.min(replica.stableFrontier(), status.stableFrontier()))
                         .max()
                         .orElseThrow(() -> createUnreachableError(node));
-return new Frontier(time, status.recordFailure());
+        return new Frontier(time, status.recordFailure());
     }
 
     /** Waits up to the timeout while the replicas that answer recompute output that they have lost. */

@@ -1,6 +1,5 @@
 package org.australis.dataflow.deployment;
 
-import org.australis.catalog.metadata.ReplacementEntry;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +20,7 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.ScanMembers;
 import org.australis.core.AustralisException;
@@ -213,12 +213,13 @@ public final class DeployedQuery {
     }
 
     /** Returns whether an unfinished replacement has added {@code node} to a fragment. */
-public boolean isAddedReplica(int stage, int partition, String node) {
- ReplacementEntry replacement = catalog.getSnapshot().find(ReplacementEntry.KIND, ReplacementEntry.formatName(entry.id(), stage, partition));
- return replacement != null && replacement.newNode().equals(node);
-}
+    public boolean isAddedReplica(int stage, int partition, String node) {
+        ReplacementEntry replacement = catalog.getSnapshot()
+                .find(ReplacementEntry.KIND, ReplacementEntry.formatName(entry.id(), stage, partition));
+        return replacement != null && replacement.newNode().equals(node);
+    }
 
-/** Returns the stage that consumes a step's output, or -1 for the last stage. */
+    /** Returns the stage that consumes a step's output, or -1 for the last stage. */
     public int findConsumerStage(QueryPlan.StageInput step) {
         for (int stage = 0; stage < entry.stages().size(); stage++) {
             if (getStage(stage).inputs().contains(step)) {

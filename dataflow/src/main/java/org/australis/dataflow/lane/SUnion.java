@@ -203,9 +203,9 @@ public final class SUnion {
         boolean changed = stableFrontier.update(stable, now);
         changed |= tentativeFrontier.update(roundToGrid(available), now);
         // A lane can be ahead of the stable frontier, so it can become late at any missed deadline.
-long lateFrontier = overdueFrontier > getStableFrontier() ? overdueFrontier : Timestamps.BEGINNING;
-changed |= lateFrontier != reportedLateFrontier;
-reportedLateFrontier = lateFrontier;
+        long lateFrontier = overdueFrontier > getStableFrontier() ? overdueFrontier : Timestamps.BEGINNING;
+        changed |= lateFrontier != reportedLateFrontier;
+        reportedLateFrontier = lateFrontier;
         // A timer that is due too early is left alone, so healthy input costs one timer per deadline, not per boundary.
         deadlineTimer.requestWakeup(Math.min(
                 timeline.findNextDeadline(getStableFrontier()),

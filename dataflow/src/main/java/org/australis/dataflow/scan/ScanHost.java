@@ -190,7 +190,9 @@ public final class ScanHost {
         BitSet excludedStreams = new BitSet();
         Predicate<String> isEligible = query.createStreamNameFilter(feed.scan());
         // Later rows cannot affect the version's span. A consumer that may not know of its end still gets them.
-long rowsEnd = feed.membershipVersion() < query.getTable(feed.scan()).membershipVersion() ? Timestamps.END : query.getEntry().span().to();
+        long rowsEnd = feed.membershipVersion() < query.getTable(feed.scan()).membershipVersion()
+                ? Timestamps.END
+                : query.getEntry().span().to();
         long stableLimit = Timestamps.END;
         for (int index = 0; index < view.getStreams().size(); index++) {
             TableEntry.Stream stream = view.getStreams().get(index).getDefinition();

@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  *     spans the start can differ for longer. Only the choice of a new version's boundary needs it, and earlier releases stored none.
  */
 public record QueryPlan(
-        Schema schema, List<Scan> scans, List<Stage> stages, List<String> referenceTables, long startLookback, long startDuration) {
+        Schema schema,
+        List<Scan> scans,
+        List<Stage> stages,
+        List<String> referenceTables,
+        long startLookback,
+        long startDuration) {
     /**
      * Returns the time at which a step's input and output begin. A consumer that begins earlier gets no rows from it until
      * then. Only the output from {@code queryStart} on is the result.

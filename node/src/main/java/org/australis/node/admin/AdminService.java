@@ -238,7 +238,8 @@ public final class AdminService {
                 spans.add(new AdminMethods.FailedSpan(
                         Math.max(producer.computeRecordStart(), failures.findFailedFrontier()),
                         producer.span().to(),
-                        failure.reason(), producer.isRepair()));
+                        failure.reason(),
+                        producer.isRepair()));
             }
         }
         return spans;

@@ -43,7 +43,8 @@ final class DrainPlanner {
                     RecordEndEntry.KIND,
                     RecordEndEntry.formatName(version),
                     RecordEndEntry.create(snapshot, version, end)
-                            .withEndAtFailure(drain.endsAtFailure()).withEnd(Math.max(reportedEnd, version.computeRecordStart())));
+                            .withEndAtFailure(drain.endsAtFailure())
+                            .withEnd(Math.max(reportedEnd, version.computeRecordStart())));
         } else if (!next.equals(drain)) {
             transaction.put(DrainEntry.KIND, drain.toName(), next);
         }

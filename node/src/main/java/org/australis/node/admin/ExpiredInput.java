@@ -1,22 +1,22 @@
 package org.australis.node.admin;
 
-import org.australis.catalog.placement.NodeProbe;
-import org.australis.catalog.metadata.QueryStreams;
-import org.australis.catalog.metadata.PartitionEntry;
-import org.australis.core.AustralisException;
-import org.australis.catalog.metadata.TrimSuspensionEntry;
-import org.australis.catalog.metadata.TrimLimitEntry;
-import org.australis.engine.plan.QueryPlan;
-import org.australis.core.time.Timestamps;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.ingest.streams.PartitionCaller;
-import org.australis.core.io.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.TrimSuspensionEntry;
+import org.australis.catalog.placement.NodeProbe;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.streams.PartitionCaller;
 
 /**
  * Reserves the input before the trim limit that the partitions still have, for the successor of a version that failed in a backlog.
@@ -41,8 +41,10 @@ final class ExpiredInput {
         return suspendTrimming(draft, query)
                 .thenCompose(snapshot -> scheduler
                         .offload(() -> listReadPartitions(snapshot, query))
-                        .thenCompose(partitions -> caller.fetchRetainedFrom(partitions, snapshot.getVersion(), NodeProbe.TIMEOUT_NANOS)))
-                .thenApply(retainedFrom -> Timestamps.add(retainedFrom, query.plan().startLookback()));
+                        .thenCompose(partitions ->
+                                caller.fetchRetainedFrom(partitions, snapshot.getVersion(), NodeProbe.TIMEOUT_NANOS)))
+                .thenApply(retainedFrom ->
+                        Timestamps.add(retainedFrom, query.plan().startLookback()));
     }
 
     /** Returns a snapshot with the suspensions. {@code draft} deletes them, since its versions hold their own input. */
@@ -53,18 +55,22 @@ final class ExpiredInput {
                 .filter(table -> draft.getSnapshot().find(TrimLimitEntry.KIND, table) != null)
                 .toList();
         Transaction transaction = Transaction.create();
-        tables.forEach(table -> transaction.put(TrimSuspensionEntry.KIND, table, new TrimSuspensionEntry(query.name())));
-        return catalog.commitTransaction(transaction).thenCompose(_ -> catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)).thenApply(snapshot -> {
-            for (String table : tables) {
-                if (snapshot.find(TrimSuspensionEntry.KIND, table) == null) {
-                    throw new AustralisException(
-                            AustralisException.Code.UNAVAILABLE,
-                            "the suspension of trimming in table '" + table + "' has timed out; nothing was changed");
-                }
-                draft.deleteLaterEntry(snapshot, TrimSuspensionEntry.KIND, table);
-            }
-            return snapshot;
-        });
+        tables.forEach(
+                table -> transaction.put(TrimSuspensionEntry.KIND, table, new TrimSuspensionEntry(query.name())));
+        return catalog.commitTransaction(transaction)
+                .thenCompose(_ -> catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS))
+                .thenApply(snapshot -> {
+                    for (String table : tables) {
+                        if (snapshot.find(TrimSuspensionEntry.KIND, table) == null) {
+                            throw new AustralisException(
+                                    AustralisException.Code.UNAVAILABLE,
+                                    "the suspension of trimming in table '" + table
+                                            + "' has timed out; nothing was changed");
+                        }
+                        draft.deleteLaterEntry(snapshot, TrimSuspensionEntry.KIND, table);
+                    }
+                    return snapshot;
+                });
     }
 
     private static List<PartitionEntry> listReadPartitions(CatalogSnapshot snapshot, QueryEntry query) {

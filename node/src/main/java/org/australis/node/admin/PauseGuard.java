@@ -1,12 +1,11 @@
 package org.australis.node.admin;
 
-import org.australis.core.io.Environment;
-import org.australis.catalog.metadata.SchemaEntry;
-import org.australis.transport.rpc.CallerCheck;
-import org.australis.catalog.ReplicatedCatalog;
-import org.australis.transport.Endpoint;
-import org.australis.core.time.Timestamps;
 import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.SchemaEntry;
+import org.australis.core.io.Environment;
+import org.australis.core.time.Timestamps;
+import org.australis.transport.rpc.CallerCheck;
 
 /**
  * Stops the changes of a request that may have waited through a pause of this node, if a table, view or query changed in that pause.

@@ -11,7 +11,6 @@ import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.core.value.Durations;
 import org.australis.core.wire.Json;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
@@ -100,7 +99,8 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement, long boun
         if (readsView && !removeFunctionVersions(stored).equals(removeFunctionVersions(plan))) {
             return requireStatement("a view that it reads may have been created again with other SQL");
         }
-        return new PlanComparison(OUTDATED + "it is being replaced", plan, ignoresStreams ? 0 : computeBoundaryDelay(plan));
+        return new PlanComparison(
+                OUTDATED + "it is being replaced", plan, ignoresStreams ? 0 : computeBoundaryDelay(plan));
     }
 
     static long computeBoundaryDelay(QueryPlan plan) {
@@ -142,9 +142,9 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement, long boun
 
     /** Omits what earlier releases did not store, and does not affect the output. */
     private static JsonNode convertToTree(QueryPlan plan) {
-ObjectNode tree = Json.MAPPER.valueToTree(plan);
-return tree.without("start_duration");
-}
+        ObjectNode tree = Json.MAPPER.valueToTree(plan);
+        return tree.without("start_duration");
+    }
 
     private static JsonNode removeFunctionVersions(QueryPlan plan) {
         JsonNode tree = convertToTree(plan);

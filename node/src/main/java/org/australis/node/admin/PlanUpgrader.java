@@ -1,6 +1,5 @@
 package org.australis.node.admin;
 
-import org.australis.catalog.metadata.RestoreEntry;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
@@ -122,8 +122,7 @@ public final class PlanUpgrader {
 
     private CompletableFuture<Boolean> upgradeQuery(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
         if (!isChecked(draft.getSnapshot(), query)) {
-            return scheduler.offload(
-                    () -> putCheck(draft, query, checkPlan(draft, query, nodes)));
+            return scheduler.offload(() -> putCheck(draft, query, checkPlan(draft, query, nodes)));
         }
         if (nodes.hasDuplicateState(draft.getSnapshot()) || hasPendingShorterUpgrade(draft.getSnapshot(), query)) {
             return CompletableFuture.completedFuture(false);
@@ -140,8 +139,10 @@ public final class PlanUpgrader {
     private static PlanComparison checkPlan(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
         draft.requireUnchanged(RestoreEntry.KIND, RestoreEntry.NAME);
         PlanComparison comparison = PlanComparison.comparePlans(query, nodes.hasEndedStage(), draft);
-        return comparison.replacement() != null && draft.getSnapshot().find(RestoreEntry.KIND, RestoreEntry.NAME) != null
-                ? PlanComparison.requireStatement("the cluster was restored, and may have lost the boundary of an earlier replacement")
+        return comparison.replacement() != null
+                        && draft.getSnapshot().find(RestoreEntry.KIND, RestoreEntry.NAME) != null
+                ? PlanComparison.requireStatement(
+                        "the cluster was restored, and may have lost the boundary of an earlier replacement")
                 : comparison;
     }
 
@@ -150,16 +151,19 @@ public final class PlanUpgrader {
         if (plan == null) {
             return CompletableFuture.completedFuture(putCheck(draft, query, comparison));
         }
-        return replacer.replacePlan(query, plan, comparison.boundaryDelayNanos(), draft).thenApply(boundary -> {
-            LOG.info("Replacing the outdated plan of query {} at {}", query.name(), Timestamps.format(boundary));
-            return true;
-        });
+        return replacer.replacePlan(query, plan, comparison.boundaryDelayNanos(), draft)
+                .thenApply(boundary -> {
+                    LOG.info(
+                            "Replacing the outdated plan of query {} at {}", query.name(), Timestamps.format(boundary));
+                    return true;
+                });
     }
 
     /** The state of a version with a late boundary can keep the upgrades on its nodes waiting, so those with earlier ones come first. */
     private static boolean hasPendingShorterUpgrade(CatalogSnapshot snapshot, QueryEntry query) {
         long delayNanos = PlanComparison.computeBoundaryDelay(query.plan());
-        return listPendingQueries(snapshot).stream().anyMatch(other -> PlanComparison.computeBoundaryDelay(other.plan()) < delayNanos);
+        return listPendingQueries(snapshot).stream()
+                .anyMatch(other -> PlanComparison.computeBoundaryDelay(other.plan()) < delayNanos);
     }
 
     private static boolean putCheck(CatalogDraft draft, QueryEntry query, PlanComparison comparison) {

@@ -1,11 +1,11 @@
 package org.australis.node.admin;
 
-import org.australis.catalog.metadata.VersionSpan;
 import java.util.List;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.VersionSpan;
 import org.australis.catalog.placement.PlacementOptions;
 import org.australis.catalog.placement.QueryPlacer;
 import org.australis.catalog.placement.ScanStreams;
@@ -49,16 +49,21 @@ final class QueryCreator {
                                     : "a query named '" + name + "' already exists");
         }
         if (statement.options().boundary() != Timestamps.BEGINNING) {
- throw statement.position().createError(Code.CONFLICT, "option boundary is given, but there is no query to replace under the name '" + name + "'");
-}
-QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
+            throw statement
+                    .position()
+                    .createError(
+                            Code.CONFLICT,
+                            "option boundary is given, but there is no query to replace under the name '" + name + "'");
+        }
+        QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
         statement.position().locateErrors(() -> {
             draft.putEntry(QueryEntry.KIND, name, query);
             draft.markPlanCurrent(query);
             List<KeyTolerance> tolerances =
                     statement.options().resolveKeyTolerances(query.plan().schema());
             if (!tolerances.isEmpty()) {
-                draft.putEntry(QueryIdentityEntry.KIND, name, new QueryIdentityEntry(query.id(), tolerances, query.start()));
+                draft.putEntry(
+                        QueryIdentityEntry.KIND, name, new QueryIdentityEntry(query.id(), tolerances, query.start()));
             }
             return query;
         });
@@ -78,7 +83,10 @@ QueryEntry query = planQuery(statement, statement.options().start(), inputTimes)
                             .options()
                             .resolveKeyTolerances(query.plan().schema()))) {
                 throw AustralisException.invalid("query " + oldVersion.name()
-                        + " has other WITHIN tolerances in its key; its replacement needs the same option key"); } return query.withSpan(new VersionSpan("", Timestamps.BEGINNING, statement.options().boundary(), Timestamps.END, false));
+                        + " has other WITHIN tolerances in its key; its replacement needs the same option key");
+            }
+            return query.withSpan(new VersionSpan(
+                    "", Timestamps.BEGINNING, statement.options().boundary(), Timestamps.END, false));
         });
     }
 

@@ -1,17 +1,17 @@
 package org.australis.node.admin;
 
-import java.util.stream.IntStream;
-import org.australis.engine.plan.QueryPlan;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 
 /** All fragments on the nodes of {@code query} that have answered, also those of other queries. */
@@ -40,9 +40,12 @@ record QueryNodes(QueryEntry query, List<FragmentStatus> fragments) {
                 .map(FragmentStatus::stage)
                 .toList();
         // Once all input has ended, the later stages are about to end too.
-        return !endedStages.isEmpty() && !endedStages.contains(query.stages().size() - 1)
-                && IntStream.range(0, query.stages().size()).anyMatch(stage -> !endedStages.contains(stage)
-                        && query.plan().stages().get(stage).inputs().stream().anyMatch(QueryPlan.StageInput::scan));
+        return !endedStages.isEmpty()
+                && !endedStages.contains(query.stages().size() - 1)
+                && IntStream.range(0, query.stages().size())
+                        .anyMatch(stage -> !endedStages.contains(stage)
+                                && query.plan().stages().get(stage).inputs().stream()
+                                        .anyMatch(QueryPlan.StageInput::scan));
     }
 
     /** Returns whether these nodes already hold considerable state twice, for replaced versions that have not finished. */

@@ -1,29 +1,24 @@
 package org.australis.node.admin;
 
-import org.australis.catalog.metadata.QueryIdentityEntry;
-import java.util.function.ToLongFunction;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
-import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
-import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.TableEntry;
-import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.streams.PartitionCaller;
-import org.australis.ingest.streams.StreamMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.sql.statement.StartOption;
 import org.australis.sql.statement.Statement;
@@ -42,7 +37,7 @@ final class QueryReplacer {
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final PartitionCaller caller;
- private final ExpiredInput expiredInput;
+    private final ExpiredInput expiredInput;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
 
     /** {@code statusFetcher} returns the fragments of a node. */
@@ -54,7 +49,7 @@ final class QueryReplacer {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.caller = new PartitionCaller(endpoint, catalog);
- this.expiredInput = new ExpiredInput(endpoint.scheduler(), catalog, caller);
+        this.expiredInput = new ExpiredInput(endpoint.scheduler(), catalog, caller);
     }
 
     /** Returns the statement's message. Planning comes first, since a fence delays all stable output of its tables. */
@@ -65,20 +60,30 @@ final class QueryReplacer {
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
                 .thenCompose(candidate -> reserveStartAfterFailure(draft, oldVersion, candidate)
- .thenCompose(start -> replaceVersions(statement, oldVersion, candidate, start, draft)))
+                        .thenCompose(start -> replaceVersions(statement, oldVersion, candidate, start, draft)))
                 .thenApply(boundary -> {
                     // The old version runs again up to the boundary, which makes its record durable.
                     draft.deleteFailures(oldVersion);
-                    return boundary == Timestamps.END ? "continued the failed versions of query " + oldVersion.name() + "; its latest version is unchanged, since its input is at the end" : "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
+                    return boundary == Timestamps.END
+                            ? "continued the failed versions of query " + oldVersion.name()
+                                    + "; its latest version is unchanged, since its input is at the end"
+                            : "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
                 });
     }
 
     private CompletableFuture<Long> replaceVersions(
-            Statement.CreateQuery statement, QueryEntry latest, QueryEntry planned, long startAfterFailure, CatalogDraft draft) {
-        QueryEntry successor = hasFailed(draft.getSnapshot(), latest) && !(statement.options().start() instanceof StartOption.At)
-                ? planned.withStart(startAfterFailure) : planned;
+            Statement.CreateQuery statement,
+            QueryEntry latest,
+            QueryEntry planned,
+            long startAfterFailure,
+            CatalogDraft draft) {
+        QueryEntry successor =
+                hasFailed(draft.getSnapshot(), latest) && !(statement.options().start() instanceof StartOption.At)
+                        ? planned.withStart(startAfterFailure)
+                        : planned;
         return planContinuations(statement, latest, planned, startAfterFailure, draft)
-                .thenCompose(continuations -> replaceLatestVersion(statement, latest, successor, !continuations.isEmpty(), draft)
+                .thenCompose(continuations -> replaceLatestVersion(
+                                statement, latest, successor, !continuations.isEmpty(), draft)
                         .thenApply(boundary -> {
                             continuations.forEach(continuation -> putContinuation(draft, continuation));
                             return boundary;
@@ -86,7 +91,12 @@ final class QueryReplacer {
     }
 
     /** Returns the boundary, or {@code Timestamps.END} if only a continuation is left to compute. */
-private CompletableFuture<Long> replaceLatestVersion( Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, boolean hasContinuation, CatalogDraft draft) {
+    private CompletableFuture<Long> replaceLatestVersion(
+            Statement.CreateQuery statement,
+            QueryEntry oldVersion,
+            QueryEntry candidate,
+            boolean hasContinuation,
+            CatalogDraft draft) {
         return Futures.prefixError(
                 findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
                     requireNoGap(statement, draft, oldVersion, candidate, recordEnd);
@@ -110,14 +120,19 @@ private CompletableFuture<Long> replaceLatestVersion( Statement.CreateQuery stat
 
     /** Plans to give the rest of the span of each replaced version that has failed to the SQL of {@code candidate}. */
     private CompletableFuture<List<Continuation>> planContinuations(
-            Statement.CreateQuery statement, QueryEntry latest, QueryEntry candidate, long earliestStart, CatalogDraft draft) {
+            Statement.CreateQuery statement,
+            QueryEntry latest,
+            QueryEntry candidate,
+            long earliestStart,
+            CatalogDraft draft) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         return Futures.collectAll(latest.listVersions(snapshot).stream()
                         .filter(version -> version.id() != latest.id())
                         .flatMap(version -> Stream.concat(
                                         Stream.of(version), version.listUnfinishedContinuations(snapshot).stream())
                                 .filter(entry -> hasFailed(snapshot, entry))
-                                .map(failed -> planContinuation(statement, version, failed, candidate, earliestStart, draft)))
+                                .map(failed ->
+                                        planContinuation(statement, version, failed, candidate, earliestStart, draft)))
                         .toList())
                 .thenApply(continuations ->
                         continuations.stream().flatMap(Optional::stream).toList());
@@ -129,17 +144,19 @@ private CompletableFuture<Long> replaceLatestVersion( Statement.CreateQuery stat
             QueryEntry version,
             QueryEntry failed,
             QueryEntry candidate,
-long earliestStart, CatalogDraft draft) {
+            long earliestStart,
+            CatalogDraft draft) {
         QueryEntry extended = candidate.withStart(earliestStart);
-        return RecordReplicas.fetchStatusesAfterSync(endpoint, failed, statusFetcher).thenApply(outputs -> {
-            long recordEnd = computeRecordEnd(QueryFailures.read(draft.getSnapshot(), failed), outputs);
-            if (recordEnd == Timestamps.END) {
-                return Optional.empty();
-            }
-            if (!(statement.options().start() instanceof StartOption.At)) {
-                RecordReplicas.requireNoPendingOutput(failed, outputs, recordEnd);
-            }
-            requireNoGap(statement, draft, failed, extended, recordEnd);
+        return RecordReplicas.fetchStatusesAfterSync(endpoint, failed, statusFetcher)
+                .thenApply(outputs -> {
+                    long recordEnd = computeRecordEnd(QueryFailures.read(draft.getSnapshot(), failed), outputs);
+                    if (recordEnd == Timestamps.END) {
+                        return Optional.empty();
+                    }
+                    if (!(statement.options().start() instanceof StartOption.At)) {
+                        RecordReplicas.requireNoPendingOutput(failed, outputs, recordEnd);
+                    }
+                    requireNoGap(statement, draft, failed, extended, recordEnd);
                     long requestedBoundary = statement.options().start() instanceof StartOption.At
                             ? VersionPlanner.computeEarliestBoundary(draft.getSnapshot(), version, candidate)
                             : Timestamps.BEGINNING;
@@ -149,7 +166,8 @@ long earliestStart, CatalogDraft draft) {
     }
 
     /** Continues a version that has not failed with {@code plan}, which has the same scans and stages. Returns the boundary. */
-    CompletableFuture<Long> replacePlan(QueryEntry oldVersion, QueryPlan plan, long boundaryDelayNanos, CatalogDraft draft) {
+    CompletableFuture<Long> replacePlan(
+            QueryEntry oldVersion, QueryPlan plan, long boundaryDelayNanos, CatalogDraft draft) {
         QueryEntry candidate = new QueryEntry(
                 draft.allocateQueryId(),
                 oldVersion.name(),
@@ -164,7 +182,10 @@ long earliestStart, CatalogDraft draft) {
                         .map(scan -> new QueryEntry.ScanAssignment(scan.deadlineNanos(), Long.MAX_VALUE))
                         .toList(),
                 oldVersion.stages());
-        return editAtFence(draft, List.of(oldVersion), fence -> putVersionsAtFence(draft, oldVersion, candidate, fence, boundaryDelayNanos));
+        return editAtFence(
+                draft,
+                List.of(oldVersion),
+                fence -> putVersionsAtFence(draft, oldVersion, candidate, fence, boundaryDelayNanos));
     }
 
     /** Returns whether every partition that the replacement of {@code version} fences can commit. */
@@ -198,11 +219,15 @@ long earliestStart, CatalogDraft draft) {
     }
 
     /** Returns the earliest start of {@code candidate} as the successor of a failed version, which may be behind the trim limit. */
-    private CompletableFuture<Long> reserveStartAfterFailure(CatalogDraft draft, QueryEntry latest, QueryEntry candidate) {
+    private CompletableFuture<Long> reserveStartAfterFailure(
+            CatalogDraft draft, QueryEntry latest, QueryEntry candidate) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         long start = resolveEarliestStart(draft, candidate.plan());
-        return start > QueryIdentityEntry.resolveStart(snapshot, latest) && latest.listProducers(snapshot).stream().anyMatch(producer -> hasFailed(snapshot, producer))
-                ? expiredInput.reserveEarliestStart(draft, candidate).thenApply(reservedStart -> Math.min(start, reservedStart))
+        return start > QueryIdentityEntry.resolveStart(snapshot, latest)
+                        && latest.listProducers(snapshot).stream().anyMatch(producer -> hasFailed(snapshot, producer))
+                ? expiredInput
+                        .reserveEarliestStart(draft, candidate)
+                        .thenApply(reservedStart -> Math.min(start, reservedStart))
                 : CompletableFuture.completedFuture(start);
     }
 
@@ -217,7 +242,12 @@ long earliestStart, CatalogDraft draft) {
     /** A version that can be resumed is replaced after the end of its record only if the statement gives a start. */
     private static void requireNoGap(
             Statement.CreateQuery statement,
-            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long recordEnd) { FailureEntry failure = QueryFailures.read(draft.getSnapshot(), oldVersion).findQueryFailure();
+            CatalogDraft draft,
+            QueryEntry oldVersion,
+            QueryEntry candidate,
+            long recordEnd) {
+        FailureEntry failure =
+                QueryFailures.read(draft.getSnapshot(), oldVersion).findQueryFailure();
         long boundary = VersionPlanner.computeEarliestBoundary(draft.getSnapshot(), oldVersion, candidate);
         if (boundary > recordEnd
                 && failure != null
@@ -228,16 +258,15 @@ long earliestStart, CatalogDraft draft) {
                     "the record of query " + oldVersion.name() + " ends at " + Timestamps.format(recordEnd)
                             + ", but the retained input lets the new SQL begin only at " + Timestamps.format(boundary)
                             + "; repeat the statement if an ingest member is down or copying, resume the query first,"
- + " or accept the gap with start = '" + Timestamps.format(resolveEarliestStart(draft, candidate.plan())) + "'");
+                            + " or accept the gap with start = '"
+                            + Timestamps.format(resolveEarliestStart(draft, candidate.plan())) + "'");
         }
     }
 
     /** A failed version with a known {@code recordEnd} is continued without a gap. It needs a fence only to be cancelled. */
     private CompletableFuture<Long> putVersions(
-            CatalogDraft draft,
-            QueryEntry oldVersion,
-            QueryEntry candidate,
-            long recordEnd, boolean hasContinuation) { CatalogSnapshot snapshot = draft.getSnapshot();
+            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long recordEnd, boolean hasContinuation) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
         List<QueryEntry> fencedVersions = oldVersion.listVersions(snapshot).stream()
                 .filter(version -> version.id() == oldVersion.id() || !version.dropped())
                 .toList();
@@ -246,17 +275,26 @@ long earliestStart, CatalogDraft draft) {
             return endpoint.scheduler()
                     .offload(() -> VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd));
         }
-        return editAtFence(draft, fencedVersions, fence -> putVersionsAfterCancellation(draft, oldVersion, candidate, fence, recordEnd, mayCancel, hasContinuation));
+        return editAtFence(
+                draft,
+                fencedVersions,
+                fence -> putVersionsAfterCancellation(
+                        draft, oldVersion, candidate, fence, recordEnd, mayCancel, hasContinuation));
     }
 
     /** Fences the tables of {@code fencedVersions}, and resolves the fence in {@code draft}. {@code editor} returns the boundary. */
-    private CompletableFuture<Long> editAtFence(CatalogDraft draft, List<QueryEntry> fencedVersions, ToLongFunction<QueryFence> editor) {
+    private CompletableFuture<Long> editAtFence(
+            CatalogDraft draft, List<QueryEntry> fencedVersions, ToLongFunction<QueryFence> editor) {
         CatalogSnapshot snapshot = draft.getSnapshot();
-        fencedVersions.stream().flatMap(version -> version.plan().scans().stream())
+        fencedVersions.stream()
+                .flatMap(version -> version.plan().scans().stream())
                 .forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
         return QueryFence.commitFence(caller, snapshot, fencedVersions)
-                .thenCompose(fence -> endpoint.scheduler()
-                        .offload(() -> { long boundary = editor.applyAsLong(fence); fence.putResolution(draft); return boundary; }))
+                .thenCompose(fence -> endpoint.scheduler().offload(() -> {
+                    long boundary = editor.applyAsLong(fence);
+                    fence.putResolution(draft);
+                    return boundary;
+                }))
                 .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, fencedVersions, error));
     }
 
@@ -266,23 +304,30 @@ long earliestStart, CatalogDraft draft) {
             QueryEntry candidate,
             QueryFence fence,
             long recordEnd,
-            boolean cancelsScheduledVersions, boolean hasContinuation) {
+            boolean cancelsScheduledVersions,
+            boolean hasContinuation) {
         QueryEntry predecessor = cancelsScheduledVersions
                 ? ScheduledVersions.cancelVersions(draft, oldVersion, candidate, fence)
                 : oldVersion;
         long knownEnd = predecessor.dropped() ? predecessor.computeRecordStart() : recordEnd;
-if (knownEnd != Timestamps.END) {
- return VersionPlanner.putVersions(draft, predecessor, candidate, knownEnd);
-}
-return hasContinuation && hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence) ? Timestamps.END : putVersionsAtFence(draft, oldVersion, candidate, fence, 0);
-}
+        if (knownEnd != Timestamps.END) {
+            return VersionPlanner.putVersions(draft, predecessor, candidate, knownEnd);
+        }
+        return hasContinuation && hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence)
+                ? Timestamps.END
+                : putVersionsAtFence(draft, oldVersion, candidate, fence, 0);
+    }
 
-private static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
- return !QueryFence.hasEmptyScan(snapshot, version) && !fence.limitsQuery(snapshot, version);
-}
+    private static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
+        return !QueryFence.hasEmptyScan(snapshot, version) && !fence.limitsQuery(snapshot, version);
+    }
 
     private static long putVersionsAtFence(
-            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence, long boundaryDelayNanos) {
+            CatalogDraft draft,
+            QueryEntry oldVersion,
+            QueryEntry candidate,
+            QueryFence fence,
+            long boundaryDelayNanos) {
         boolean hasEmptyScan = QueryFence.hasEmptyScan(draft.getSnapshot(), oldVersion);
         if (hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence)) {
             throw createRefusal(oldVersion, "all of its streams are closed, so its record has ended");
@@ -294,7 +339,10 @@ private static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry
                 candidate,
                 hasEmptyScan
                         ? recordStart
-                        : Math.max(recordStart, Timestamps.add(fence.computeBoundary(draft.getSnapshot(), oldVersion), boundaryDelayNanos)));
+                        : Math.max(
+                                recordStart,
+                                Timestamps.add(
+                                        fence.computeBoundary(draft.getSnapshot(), oldVersion), boundaryDelayNanos)));
         if (hasEmptyScan && boundary > recordStart) {
             throw createRefusal(
                     oldVersion,

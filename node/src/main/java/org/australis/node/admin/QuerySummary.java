@@ -34,7 +34,8 @@ final class QuerySummary {
                 combineStates(outputs),
                 query.maxDelayNanos(),
                 frontier.time(),
-                frontier.isKnown(), frontier.failure(),
+                frontier.isKnown(),
+                frontier.failure(),
                 outputs.getLast().liveFrontier(),
                 outputs.stream()
                         .flatMap(output -> output.missing().stream())

@@ -1,18 +1,18 @@
 package org.australis.node.admin;
 
-import org.australis.dataflow.exchange.FeedReceiver;
-import org.australis.catalog.metadata.FailureEntry;
-import org.australis.catalog.metadata.QueryFailures;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 
@@ -42,17 +42,23 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
                     && versions.subList(versions.indexOf(version) + 1, versions.size()).stream()
                             .anyMatch(later -> hasOutput(snapshot, later, fragments));
             if (time < version.span().to() && !precedesLaterOutput) {
-                return new RecordFrontier(time, includesDeliveredOutput(snapshot, version, outputs, streams, time), describeFailure(snapshot, version)); }
+                return new RecordFrontier(
+                        time,
+                        includesDeliveredOutput(snapshot, version, outputs, streams, time),
+                        describeFailure(snapshot, version));
+            }
         }
         return new RecordFrontier(Timestamps.END, true, "");
     }
 
-    private static String describeFailure(CatalogSnapshot snapshot, QueryEntry version) { FailureEntry failure = QueryFailures.read(snapshot, version).findQueryFailure();
+    private static String describeFailure(CatalogSnapshot snapshot, QueryEntry version) {
+        FailureEntry failure = QueryFailures.read(snapshot, version).findQueryFailure();
         // A lost state is recomputed without a statement.
         if (failure != null && failure.cause() != FailureEntry.Cause.STATE_LOST) {
             return failure.reason();
         }
-        return RecordEndEntry.hasFailedBeforeDrop(snapshot, version) || RecordEndEntry.hasIncompleteDrain(snapshot, version)
+        return RecordEndEntry.hasFailedBeforeDrop(snapshot, version)
+                        || RecordEndEntry.hasIncompleteDrain(snapshot, version)
                 ? FeedReceiver.describeDropAfterFailure(version.resolveQueryName())
                 : "";
     }

@@ -40,11 +40,11 @@ public final class RecordRecomputer implements LostRecordHandler {
     @Override
     public boolean requestRepair(QueryEntry version, Span lostSpan) {
         if (isLostRepair(catalog.getSnapshot(), version, lostSpan)) {
- // The replicas of the record then request another one.
- deleteRepair(version);
- return true;
-}
-Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, lostSpan);
+            // The replicas of the record then request another one.
+            deleteRepair(version);
+            return true;
+        }
+        Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, lostSpan);
         if (span != null) {
             tryCommit(version, draft -> putRepair(draft, version, lostSpan));
         }
@@ -58,13 +58,17 @@ Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), versio
     }
 
     /** Returns whether {@code entry} is a recomputation that had finished, and whose result overlaps {@code lostSpan}. */
-private static boolean isLostRepair(CatalogSnapshot snapshot, QueryEntry entry, Span lostSpan) {
- RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, entry);
- return entry.isRepair() && !entry.continuesFailedVersion() && recordEnd != null && !recordEnd.endsAtFailure()
-   && lostSpan.from() < entry.span().to() && lostSpan.to() > entry.span().from();
-}
+    private static boolean isLostRepair(CatalogSnapshot snapshot, QueryEntry entry, Span lostSpan) {
+        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, entry);
+        return entry.isRepair()
+                && !entry.continuesFailedVersion()
+                && recordEnd != null
+                && !recordEnd.endsAtFailure()
+                && lostSpan.from() < entry.span().to()
+                && lostSpan.to() > entry.span().from();
+    }
 
-private void tryCommit(QueryEntry entry, Consumer<CatalogDraft> editor) {
+    private void tryCommit(QueryEntry entry, Consumer<CatalogDraft> editor) {
         if (isCommitting) {
             return;
         }

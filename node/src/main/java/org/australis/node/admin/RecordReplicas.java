@@ -1,16 +1,16 @@
 package org.australis.node.admin;
 
-import java.util.function.Supplier;
-import org.australis.transport.Endpoint;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.transport.Endpoint;
 
 /** Asks the replicas of a query's last stage how far their record reaches. */
 final class RecordReplicas {
@@ -34,14 +34,18 @@ final class RecordReplicas {
 
     /** As {@link #fetchStatuses}, but waits up to a timeout for the sync that follows the failure of {@code version}. */
     static CompletableFuture<List<FragmentStatus>> fetchStatusesAfterSync(
-            Endpoint endpoint, QueryEntry version, Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
-        return pollUntilSynced(endpoint, () -> fetchStatuses(version, statusFetcher), endpoint.monotonicNanos() + SYNC_TIMEOUT_NANOS);
+            Endpoint endpoint,
+            QueryEntry version,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
+        return pollUntilSynced(
+                endpoint, () -> fetchStatuses(version, statusFetcher), endpoint.monotonicNanos() + SYNC_TIMEOUT_NANOS);
     }
 
     private static CompletableFuture<List<FragmentStatus>> pollUntilSynced(
             Endpoint endpoint, Supplier<CompletableFuture<List<FragmentStatus>>> outputFetcher, long deadlineNanos) {
         return outputFetcher.get().thenCompose(outputs -> {
-            if (endpoint.monotonicNanos() >= deadlineNanos || outputs.stream().allMatch(output -> output.checkpointTime() >= output.stableFrontier())) {
+            if (endpoint.monotonicNanos() >= deadlineNanos
+                    || outputs.stream().allMatch(output -> output.checkpointTime() >= output.stableFrontier())) {
                 return CompletableFuture.completedFuture(outputs);
             }
             CompletableFuture<Boolean> delay = new CompletableFuture<>();

@@ -65,13 +65,25 @@ final class SchemaStatements {
         });
     }
 
-    private CompletableFuture<String> replaceQuery(Statement.CreateQuery statement, QueryEntry latest, CatalogDraft draft, CompletableFuture<Set<String>> probe) {
- return SkippedFailures.fetchVersions(streams, draft.getSnapshot(), latest, statement.options().start())
-   .thenCompose(skipped -> probe.thenCompose(unreachableNodes -> replacer.replaceQuery(statement, latest, draft, unreachableNodes))
-     .thenApply(message -> { skipped.putDrains(draft); return message; }));
-}
+    private CompletableFuture<String> replaceQuery(
+            Statement.CreateQuery statement,
+            QueryEntry latest,
+            CatalogDraft draft,
+            CompletableFuture<Set<String>> probe) {
+        return SkippedFailures.fetchVersions(
+                        streams,
+                        draft.getSnapshot(),
+                        latest,
+                        statement.options().start())
+                .thenCompose(skipped -> probe.thenCompose(
+                                unreachableNodes -> replacer.replaceQuery(statement, latest, draft, unreachableNodes))
+                        .thenApply(message -> {
+                            skipped.putDrains(draft);
+                            return message;
+                        }));
+    }
 
-private Outcome applyStatements(
+    private Outcome applyStatements(
             List<Statement> statements, CatalogDraft draft, InputTimes inputTimes, Set<String> unreachableNodes) {
         SchemaEditor editor =
                 new SchemaEditor(draft, endpoint.environment().clock().wallNanos());

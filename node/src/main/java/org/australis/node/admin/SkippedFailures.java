@@ -1,16 +1,16 @@
 package org.australis.node.admin;
 
-import org.australis.core.io.Futures;
-import org.australis.catalog.metadata.DrainEntry;
-import org.australis.catalog.metadata.QueryFailures;
-import org.australis.core.time.Timestamps;
-import org.australis.sql.statement.StartOption;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.CatalogSnapshot;
-import org.australis.ingest.StreamAdministration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.StreamAdministration;
+import org.australis.sql.statement.StartOption;
 
 /**
  * The failed versions whose gap a replacement accepts by its {@code start}. Each runs once more, and then releases its input.
@@ -22,13 +22,16 @@ record SkippedFailures(List<Long> versionIds) {
         long start = option instanceof StartOption.At(long timestamp) ? timestamp : Timestamps.END;
         return Futures.collectAll(latest.listVersions(snapshot).stream()
                         // A version that cannot tell how much it has delivered must keep its input.
-                        .filter(version -> start != Timestamps.END && QueryFailures.read(snapshot, version).findRecordEnd() != Timestamps.END)
+                        .filter(version -> start != Timestamps.END
+                                && QueryFailures.read(snapshot, version).findRecordEnd() != Timestamps.END)
                         .flatMap(version -> version.plan().scans().stream()
                                 .map(scan -> streams.findLatestTime(scan.table())
                                         .exceptionally(_ -> Timestamps.BEGINNING)
-                                        .thenApply(time -> Optional.of(version.id()).filter(_ -> time >= start))))
+                                        .thenApply(time ->
+                                                Optional.of(version.id()).filter(_ -> time >= start))))
                         .toList())
-                .thenApply(ids -> new SkippedFailures(ids.stream().flatMap(Optional::stream).toList()));
+                .thenApply(ids -> new SkippedFailures(
+                        ids.stream().flatMap(Optional::stream).toList()));
     }
 
     /** Drains each version that {@code draft} has replaced but not continued. */

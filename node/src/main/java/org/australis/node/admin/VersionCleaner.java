@@ -83,7 +83,11 @@ public final class VersionCleaner {
         }
         if (!version.dropped()
                 && version.span().to() != Timestamps.END
-                && (version.hasEmptySpan() || outputs.stream() .filter(output -> DrainPlanner.isDurable(version, output, Timestamps.END)) .count() == version.listOutputNodes().size())) {
+                && (version.hasEmptySpan()
+                        || outputs.stream()
+                                        .filter(output -> DrainPlanner.isDurable(version, output, Timestamps.END))
+                                        .count()
+                                == version.listOutputNodes().size())) {
             transaction.put(QueryEntry.KIND, version.name(), version.markDropped());
             transaction.put(
                     RecordEndEntry.KIND,

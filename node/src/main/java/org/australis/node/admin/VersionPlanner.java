@@ -1,8 +1,8 @@
 package org.australis.node.admin;
 
-import org.australis.catalog.CatalogSnapshot;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DisplacementEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
@@ -14,7 +14,6 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
-
 
 /** Chooses where a query's new version takes over, and how far back it reads so that no window is cut at the boundary. */
 final class VersionPlanner {
@@ -30,11 +29,14 @@ final class VersionPlanner {
     static long putVersions(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long minBoundary) {
         QueryPlan plan = candidate.plan();
         long boundary = Math.max(minBoundary, computeEarliestBoundary(draft.getSnapshot(), oldVersion, candidate));
-long requestedBoundary = candidate.span().from();
-if (requestedBoundary != Timestamps.BEGINNING && requestedBoundary != boundary) {
- throw new AustralisException(AustralisException.Code.CONFLICT, "query " + oldVersion.name() + " cannot be replaced at " + Timestamps.format(requestedBoundary) + "; the earliest boundary is " + Timestamps.format(boundary));
-}
-long start = computeStart(draft.getSnapshot(), oldVersion, candidate);
+        long requestedBoundary = candidate.span().from();
+        if (requestedBoundary != Timestamps.BEGINNING && requestedBoundary != boundary) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "query " + oldVersion.name() + " cannot be replaced at " + Timestamps.format(requestedBoundary)
+                            + "; the earliest boundary is " + Timestamps.format(boundary));
+        }
+        long start = computeStart(draft.getSnapshot(), oldVersion, candidate);
         long inputFrom = computeInputFrom(plan, boundary);
         draft.putEntry(
                 QueryIdentityEntry.KIND,
@@ -116,13 +118,18 @@ long start = computeStart(draft.getSnapshot(), oldVersion, candidate);
 
     /** Returns the time before which the successor's windows may be omitted. A recomputation must repeat the output of {@code oldVersion}. */
     private static long resolveQueryStart(CatalogSnapshot snapshot, QueryEntry oldVersion, QueryEntry candidate) {
-        return candidate.span().isRecomputed() ? oldVersion.start() : QueryIdentityEntry.resolveStart(snapshot, oldVersion);
+        return candidate.span().isRecomputed()
+                ? oldVersion.start()
+                : QueryIdentityEntry.resolveStart(snapshot, oldVersion);
     }
 
     /** Returns the earliest time at which {@code candidate} can take over. Its start is the earliest that its input allows. */
     static long computeEarliestBoundary(CatalogSnapshot snapshot, QueryEntry oldVersion, QueryEntry candidate) {
         long earliestStart = Math.max(candidate.start(), computeStart(snapshot, oldVersion, candidate));
-return Math.max(candidate.span().from(), computeEarliestBoundary(resolveQueryStart(snapshot, oldVersion, candidate), candidate.plan(), earliestStart));
+        return Math.max(
+                candidate.span().from(),
+                computeEarliestBoundary(
+                        resolveQueryStart(snapshot, oldVersion, candidate), candidate.plan(), earliestStart));
     }
 
     /** Returns the earliest time from which {@code plan} has every window after {@code queryStart}, if its input allows {@code earliestStart}. */

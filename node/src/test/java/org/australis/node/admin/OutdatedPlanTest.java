@@ -1,6 +1,5 @@
 package org.australis.node.admin;
 
-import org.australis.catalog.metadata.RestoreEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.catalog.RingCluster.SECOND;
@@ -10,6 +9,7 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.wire.Json;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,7 +63,10 @@ class OutdatedPlanTest {
 
     @Test
     void planThatLacksOnlyItsStartDurationIsKept() {
- QueryEntry expected = createFormerQuery("AS SELECT window_start FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '5' SECOND))", ",\"start_duration\":5000000000", "");
+        QueryEntry expected = createFormerQuery(
+                "AS SELECT window_start FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '5' SECOND))",
+                ",\"start_duration\":5000000000",
+                "");
 
         restartNodes();
 

@@ -36,13 +36,17 @@ final class FaultSchedule {
     }
 
     void runEpisodes() {
-        if (context.profile() == Profile.HISTORY_COPY || context.profile() == Profile.HISTORY_HANDOVER) { context.world().runFor(random.nextLong(40, 120) * Timestamps.SECOND);
+        if (context.profile() == Profile.HISTORY_COPY || context.profile() == Profile.HISTORY_HANDOVER) {
+            context.world().runFor(random.nextLong(40, 120) * Timestamps.SECOND);
         }
         for (int remainingCount = random.nextInt(2, 6); remainingCount > 0; remainingCount--) {
             context.world().runFor(random.nextLong(15 * Timestamps.SECOND));
             operateNodes();
             if (context.profile() == Profile.HISTORY_COPY) {
-                copyFaults.runEpisode(); } else if (context.profile() == Profile.HISTORY_HANDOVER) { copyFaults.runHandoverEpisode(); } else {
+                copyFaults.runEpisode();
+            } else if (context.profile() == Profile.HISTORY_HANDOVER) {
+                copyFaults.runHandoverEpisode();
+            } else {
                 runEpisode();
             }
             if (context.profile() == Profile.LOST_REPLICAS && random.nextBoolean()) {

@@ -1,23 +1,23 @@
 package org.australis.simulation.lifecycle;
 
-import java.util.function.Consumer;
-import java.util.Objects;
-import org.australis.core.io.Scheduler;
-import org.australis.simulation.invariant.Violation;
-import org.australis.simulation.invariant.ViolationError;
-import org.australis.catalog.metadata.TrimLimitEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.replication.Member;
+import org.australis.simulation.invariant.Violation;
+import org.australis.simulation.invariant.ViolationError;
 import org.australis.simulation.random.ClusterFaults;
 import org.australis.simulation.random.Fault;
 import org.australis.simulation.random.FaultKind;
@@ -49,7 +49,7 @@ final class HistoryCopyFaults {
     private final ClusterFaults faults;
     private final Map<PartitionId, Long> commitIndexesByPartition = new HashMap<>();
     private long syncNanos;
- private Scheduler.@Nullable Timer copyCheckTimer;
+    private Scheduler.@Nullable Timer copyCheckTimer;
 
     HistoryCopyFaults(RunContext context, ClusterFaults faults) {
         this.context = context;
@@ -58,15 +58,15 @@ final class HistoryCopyFaults {
     }
 
     void runEpisode() {
- runEpisode(this::runRandomFaults);
-}
+        runEpisode(this::runRandomFaults);
+    }
 
-/** Moves the only complete copy to a member that has already answered another one that it lacks the history. */
-void runHandoverEpisode() {
- runEpisode(this::runHandoverFaults);
-}
+    /** Moves the only complete copy to a member that has already answered another one that it lacks the history. */
+    void runHandoverEpisode() {
+        runEpisode(this::runHandoverFaults);
+    }
 
-private void runEpisode(Consumer<PartitionId> faultRunner) {
+    private void runEpisode(Consumer<PartitionId> faultRunner) {
         world.runFor(5 * Timestamps.SECOND);
         waitForCopies();
         List<PartitionEntry> partitions = context.cluster().getCatalog().list(PartitionEntry.KIND).stream()
@@ -80,43 +80,50 @@ private void runEpisode(Consumer<PartitionId> faultRunner) {
         syncNanos = context.random().nextInt(50, 400) * Timestamps.MILLISECOND;
         context.listNodes().forEach(node -> node.getDisk().setSyncLatency(syncNanos));
         checkCopies(id);
-faultRunner.accept(id);
-context.listNodes().forEach(node -> node.getDisk().setSyncLatency(DEFAULT_SYNC_NANOS));
-Objects.requireNonNull(copyCheckTimer).cancel();
-}
+        faultRunner.accept(id);
+        context.listNodes().forEach(node -> node.getDisk().setSyncLatency(DEFAULT_SYNC_NANOS));
+        Objects.requireNonNull(copyCheckTimer).cancel();
+    }
 
-private void runHandoverFaults(PartitionId id) {
- eraseRedundantCopies(getEntry(id));
- List<String> firstHolders = listCompleteHolders(getEntry(id));
- world.runFor(context.random().nextLong(3 * Timestamps.SECOND));
- pauseNodes(firstHolders);
- List<String> incompleteMembers = new ArrayList<>(getEntry(id).members());
- incompleteMembers.removeAll(listCompleteHolders(getEntry(id)));
- if (incompleteMembers.size() < 2) {
-   return;
- }
- Collections.shuffle(incompleteMembers, context.random());
- Fault lowDiskSpace = limitCapacity(world.getProcess(incompleteMembers.getFirst()), LOW_CAPACITY_BYTES);
- context.logEvent(Action.LOW_DISK_SPACE + " " + lowDiskSpace.description() + "; " + getEntry(id));
- String nextHolder = incompleteMembers.getLast();
- if (world.tryRunUntil(() -> getEntry(id).members().contains(nextHolder) && listCompleteHolders(getEntry(id)).contains(nextHolder), 120 * Timestamps.SECOND)) {
-   PartitionEntry entry = getEntry(id);
-   entry.listHolders().stream().filter(name -> !name.equals(nextHolder) && !name.equals(incompleteMembers.getFirst()))
-       .map(world::getProcess).filter(SimulatedProcess::isRunning).forEach(node -> eraseCopy(entry, node));
- }
- lowDiskSpace.repair().run();
- pauseNodes(List.of(nextHolder));
-}
+    private void runHandoverFaults(PartitionId id) {
+        eraseRedundantCopies(getEntry(id));
+        List<String> firstHolders = listCompleteHolders(getEntry(id));
+        world.runFor(context.random().nextLong(3 * Timestamps.SECOND));
+        pauseNodes(firstHolders);
+        List<String> incompleteMembers = new ArrayList<>(getEntry(id).members());
+        incompleteMembers.removeAll(listCompleteHolders(getEntry(id)));
+        if (incompleteMembers.size() < 2) {
+            return;
+        }
+        Collections.shuffle(incompleteMembers, context.random());
+        Fault lowDiskSpace = limitCapacity(world.getProcess(incompleteMembers.getFirst()), LOW_CAPACITY_BYTES);
+        context.logEvent(Action.LOW_DISK_SPACE + " " + lowDiskSpace.description() + "; " + getEntry(id));
+        String nextHolder = incompleteMembers.getLast();
+        if (world.tryRunUntil(
+                () -> getEntry(id).members().contains(nextHolder)
+                        && listCompleteHolders(getEntry(id)).contains(nextHolder),
+                120 * Timestamps.SECOND)) {
+            PartitionEntry entry = getEntry(id);
+            entry.listHolders().stream()
+                    .filter(name -> !name.equals(nextHolder) && !name.equals(incompleteMembers.getFirst()))
+                    .map(world::getProcess)
+                    .filter(SimulatedProcess::isRunning)
+                    .forEach(node -> eraseCopy(entry, node));
+        }
+        lowDiskSpace.repair().run();
+        pauseNodes(List.of(nextHolder));
+    }
 
-private void pauseNodes(List<String> names) {
- context.logEvent(Action.PAUSE + " " + names);
- names.forEach(name -> world.getProcess(name).pause());
- world.runFor(context.random().nextLong(20, 40) * Timestamps.SECOND);
- names.forEach(name -> world.getProcess(name).resume());
-}
+    private void pauseNodes(List<String> names) {
+        context.logEvent(Action.PAUSE + " " + names);
+        names.forEach(name -> world.getProcess(name).pause());
+        world.runFor(context.random().nextLong(20, 40) * Timestamps.SECOND);
+        names.forEach(name -> world.getProcess(name).resume());
+    }
 
-private void runRandomFaults(PartitionId id) {
-long endTime = 0; for (int remainingCount = context.random().nextInt(4, 16); remainingCount > 0; remainingCount--) {
+    private void runRandomFaults(PartitionId id) {
+        long endTime = 0;
+        for (int remainingCount = context.random().nextInt(4, 16); remainingCount > 0; remainingCount--) {
             PartitionEntry entry = getEntry(id);
             List<String> completeHolders = listCompleteHolders(entry);
             context.logEvent(entry + "; complete: " + completeHolders);
@@ -142,12 +149,15 @@ long endTime = 0; for (int remainingCount = context.random().nextInt(4, 16); rem
                 .map(name -> findRunningMember(entry, name))
                 .filter(Objects::nonNull)
                 .filter(member -> member.getEntry().epoch() == entry.epoch()
-                        && member.getStore().getLog().getGaps().stream().anyMatch(gap -> gap.rowsEnd() != Timestamps.BEGINNING))
+                        && member.getStore().getLog().getGaps().stream()
+                                .anyMatch(gap -> gap.rowsEnd() != Timestamps.BEGINNING))
                 .toList();
         if (membersWithGaps.size() == entry.members().size()
                 && membersWithGaps.stream().anyMatch(Member::isHistoryComplete)
                 && TrimLimitEntry.findLimit(context.cluster().getCatalog(), id.table()) == Timestamps.BEGINNING) {
-            world.fail(new ViolationError(Violation.Severity.SAFETY, "every member lacks acknowledged rows, but one reports a complete history: " + entry));
+            world.fail(new ViolationError(
+                    Violation.Severity.SAFETY,
+                    "every member lacks acknowledged rows, but one reports a complete history: " + entry));
         }
         copyCheckTimer = world.schedule(100 * Timestamps.MILLISECOND, () -> checkCopies(id));
     }

@@ -1,12 +1,12 @@
 package org.australis.simulation.lifecycle;
 
-import org.australis.catalog.metadata.TrimLimitEntry;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.CatalogSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
@@ -167,7 +167,8 @@ final class QueryDriver {
             context.waitUntil(reader::hasEnded, () -> "the last " + reader + " did not end");
             long latestStart = mayExpire ? Math.max(start, computeExpiryTime()) : start;
             if (!isExpired(reader)
-                    && !hasUnavoidableGap(reader) && !(reader.getFailure().contains("failed at the end") && mayHaveGap(reader.getFrontier()))
+                    && !hasUnavoidableGap(reader)
+                    && !(reader.getFailure().contains("failed at the end") && mayHaveGap(reader.getFrontier()))
                     && deliveredEnd > latestStart
                     && (reader.getStart() > latestStart || reader.getFrontier() < deliveredEnd)) {
                 throw record.createViolation("had delivered " + new Span(start, deliveredEnd) + ", but now begins at "
@@ -247,11 +248,17 @@ final class QueryDriver {
 
     /** After the loss of all replicas, only trimmed input or the memory quota can prevent the recomputation of a result time. */
     private boolean mayHaveGap(long resultTime) {
-CatalogSnapshot catalog = context.cluster().getCatalog();
-        List<QueryEntry> entries = catalog.list(QueryEntry.KIND).stream().filter(entry -> entry.resolveQueryName().equals(name)).toList();
-        long time = Math.max(resultTime, entries.stream().mapToLong(QueryEntry::computeRecordStart).min().orElse(start));
+        CatalogSnapshot catalog = context.cluster().getCatalog();
+        List<QueryEntry> entries = catalog.list(QueryEntry.KIND).stream()
+                .filter(entry -> entry.resolveQueryName().equals(name))
+                .toList();
+        long time = Math.max(
+                resultTime,
+                entries.stream().mapToLong(QueryEntry::computeRecordStart).min().orElse(start));
         return context.profile() == Profile.LOST_REPLICAS
-                && entries.stream().filter(entry -> entry.span().from() <= time && time < entry.span().to())
+                && entries.stream()
+                        .filter(entry -> entry.span().from() <= time
+                                && time < entry.span().to())
                         .anyMatch(entry -> canExceedQuota(entry) || readsExpiredInput(catalog, entry, time));
     }
 
@@ -262,7 +269,8 @@ CatalogSnapshot catalog = context.cluster().getCatalog();
 
     private static boolean readsExpiredInput(CatalogSnapshot catalog, QueryEntry entry, long resultTime) {
         long inputFrom = Timestamps.subtract(resultTime, QueryShape.WINDOW_SECONDS * Timestamps.SECOND);
-        return entry.plan().scans().stream().anyMatch(scan -> TrimLimitEntry.findLimit(catalog, scan.table()) > inputFrom);
+        return entry.plan().scans().stream()
+                .anyMatch(scan -> TrimLimitEntry.findLimit(catalog, scan.table()) > inputFrom);
     }
 
     /** Only a drop, the memory quota, the retention of the record and the loss of all replicas may end a subscription. */

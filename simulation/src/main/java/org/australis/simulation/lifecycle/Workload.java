@@ -212,10 +212,7 @@ final class Workload {
 
     private void createQuery() {
         if (queries.size() < MAX_QUERY_COUNT) {
-            QueryDriver query = new QueryDriver(
-                    context,
-                    "query_" + queries.size(),
-                    subscriberEndpoints);
+            QueryDriver query = new QueryDriver(context, "query_" + queries.size(), subscriberEndpoints);
             queries.add(query);
             query.createQuery(drawShape(), random.nextBoolean() ? "earliest" : "latest");
         }

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the seeds of {@code australis soak --lifecycle}. {@code -DsoakSeeds=A,B} selects others. */
 class LifecycleSimulationTest {
@@ -24,5 +22,4 @@ class LifecycleSimulationTest {
         assertThat(new LifecycleSimulation(seed).run())
                 .contains("created query audit_markers", "created query audit_readings");
     }
-
 }

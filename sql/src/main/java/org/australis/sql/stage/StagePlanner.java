@@ -37,7 +37,8 @@ public final class StagePlanner {
                 List.copyOf(planner.scans),
                 List.copyOf(planner.stages),
                 tree.referenceTables(),
-                start.computeStartLookback(), start.computeStartDuration());
+                start.computeStartLookback(),
+                start.computeStartDuration());
     }
 
     /** Adds the scan or stage that ends in {@code node}, after everything that it reads. */

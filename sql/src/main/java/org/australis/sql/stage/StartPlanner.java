@@ -1,6 +1,5 @@
 package org.australis.sql.stage;
 
-import org.australis.engine.plan.TimeColumn;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.TimeColumn;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.physical.OperatorTree;
 import org.australis.sql.time.TimeAnalysis;
@@ -55,18 +55,26 @@ final class StartPlanner {
     }
 
     private long computeStartDuration(PlanNode node) {
-        long inputDuration = node.inputs().stream().mapToLong(this::computeStartDuration).max().orElse(0);
+        long inputDuration = node.inputs().stream()
+                .mapToLong(this::computeStartDuration)
+                .max()
+                .orElse(0);
         return switch (node) {
             case PlanNode.WindowAssign window ->
-                Math.max(inputDuration, window.size() + times.getTimes(window.input()).getMaxOffset(window.timeColumn()));
+                Math.max(
+                        inputDuration,
+                        window.size() + times.getTimes(window.input()).getMaxOffset(window.timeColumn()));
             case PlanNode.WindowAggregate window ->
-                extendDuration(inputDuration, node, new TimeColumn(window.timeColumn(), window.delay()), window.size() + 1);
+                extendDuration(
+                        inputDuration, node, new TimeColumn(window.timeColumn(), window.delay()), window.size() + 1);
             case PlanNode.SessionAssign session -> extendDuration(inputDuration, node, session.time(), session.gap());
-            case PlanNode.ClusterAssign cluster -> extendDuration(inputDuration, node, cluster.time(), cluster.maxDuration());
+            case PlanNode.ClusterAssign cluster ->
+                extendDuration(inputDuration, node, cluster.time(), cluster.maxDuration());
             case PlanNode.Throttle throttle -> extendDuration(inputDuration, node, throttle.time(), throttle.holdOff());
             case PlanNode.OrderedOver over -> extendDuration(inputDuration, node, over.time(), 0);
             case PlanNode.TemporalJoin join ->
-                extendDuration(inputDuration, node, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()), 0);
+                extendDuration(
+                        inputDuration, node, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()), 0);
             default -> Timestamps.add(inputDuration, times.computeLookback(node));
         };
     }

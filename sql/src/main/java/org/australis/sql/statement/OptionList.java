@@ -141,7 +141,9 @@ final class OptionList {
     /** Returns {@code Timestamps.BEGINNING} if the option is absent. */
     long getTimestamp(String name) {
         Token value = values.get(name);
-        return value == null ? Timestamps.BEGINNING : value.position().locateErrors(() -> TimestampParser.parseTimestamp(value.text()));
+        return value == null
+                ? Timestamps.BEGINNING
+                : value.position().locateErrors(() -> TimestampParser.parseTimestamp(value.text()));
     }
 
     StartOption getStart() {

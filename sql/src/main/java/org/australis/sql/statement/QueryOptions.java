@@ -25,7 +25,8 @@ public record QueryOptions(
         int replicaCount,
         List<String> regions,
         PlannerOptions plannerOptions,
-        StartOption start, long boundary,
+        StartOption start,
+        long boundary,
         List<String> keyTerms,
         long retentionNanos,
         Position keyPosition) {

@@ -27,8 +27,8 @@ public final class StatementParser {
     private static final long DEFAULT_MAX_DELAY = 3 * Timestamps.SECOND;
     private static final long LARGEST_MAX_DELAY = 86_400 * Timestamps.SECOND;
     private static final List<String> STREAM_OPTIONS = List.of("region", "site", "start", "paused");
-    private static final List<String> QUERY_OPTIONS =
-            List.of("max_delay", "replicas", "regions", "placement", "parallelism", "start", "key", "retention", "boundary");
+    private static final List<String> QUERY_OPTIONS = List.of(
+            "max_delay", "replicas", "regions", "placement", "parallelism", "start", "key", "retention", "boundary");
 
     private final TokenCursor cursor;
 
@@ -164,7 +164,9 @@ public final class StatementParser {
                 new PlannerOptions(
                         options.getChoice("placement", List.of(Placement.values())),
                         options.getInteger("parallelism", 1, MAX_PARALLELISM)),
-                options.getStart(), options.getTimestamp("boundary"), options.getList("key"),
+                options.getStart(),
+                options.getTimestamp("boundary"),
+                options.getList("key"),
                 options.getLimit("retention"),
                 key == null ? position : key.position());
     }

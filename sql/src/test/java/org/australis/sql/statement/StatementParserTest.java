@@ -60,7 +60,8 @@ class StatementParserTest {
                         3,
                         List.of("r01", "r02", "r03"),
                         new PlannerOptions(Placement.STAGED, 4),
-                        new StartOption.At(Timestamps.SECOND), Timestamps.BEGINNING,
+                        new StartOption.At(Timestamps.SECOND),
+                        Timestamps.BEGINNING,
                         List.of("B"),
                         86_400 * Timestamps.SECOND,
                         new Position("", 2, 41)));
@@ -79,7 +80,8 @@ class StatementParserTest {
                         2,
                         List.of(),
                         PlannerOptions.DEFAULT,
-                        new StartOption.Latest(), Timestamps.BEGINNING,
+                        new StartOption.Latest(),
+                        Timestamps.BEGINNING,
                         List.of(),
                         Timestamps.END,
                         START));

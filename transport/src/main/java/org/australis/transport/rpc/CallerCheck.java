@@ -21,7 +21,8 @@ public interface CallerCheck {
         return isWaiting().thenAccept(waiting -> {
             if (!waiting) {
                 throw new AustralisException(
-                        AustralisException.Code.UNAVAILABLE, "the client no longer waits for the response, or its node was paused while other statements ran");
+                        AustralisException.Code.UNAVAILABLE,
+                        "the client no longer waits for the response, or its node was paused while other statements ran");
             }
         });
     }
