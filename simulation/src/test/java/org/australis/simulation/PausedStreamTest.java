@@ -9,6 +9,7 @@ import static org.australis.simulation.ScriptedCluster.MARKERS;
 import java.util.List;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.history.SourceHistory;
 import org.australis.testkit.SimulatedWorld;
@@ -18,6 +19,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No query waits for a paused stream. */
 class PausedStreamTest {
+    @Test
+    void subscriberAndStatusAreStalledWhileAllStreamsArePaused() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        RecordReader earlierReader = script.createQuery("amounts", "replicas = 2", "SELECT amount FROM readings");
+        script.commitSegment(1, 0, 10, new Reading(5, 0));
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings PAUSE");
+        script.world.runFor(5 * SECOND);
+        RecordReader laterReader = script.subscribe("amounts", 5 * SECOND);
+        script.world.runFor(3 * SECOND);
+
+        assertThat(script.cluster
+                        .await(script.cluster.getAdmin().getStatus("amounts"))
+                        .queries())
+                .extracting(ClusterStatus.QueryStatus::state)
+                .containsExactly(FeedState.STALLED);
+        assertThat(List.of(earlierReader.getState(), laterReader.getState())).containsOnly(FeedState.STALLED);
+
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings RESUME");
+        for (int second = 10; second < 30; second++) {
+            script.commitSegment(1, second, second + 1L);
+            script.world.runFor(100 * MILLISECOND);
+        }
+        assertThat(List.of(earlierReader.getState(), laterReader.getState())).containsOnly(FeedState.STABLE);
+    }
+
     @Test
     void onlyStreamOfATableFollowsTheOtherInputOfItsQuery() {
         ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);

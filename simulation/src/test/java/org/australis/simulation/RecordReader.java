@@ -12,6 +12,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 import org.australis.transport.Endpoint;
@@ -26,6 +27,7 @@ final class RecordReader implements QueryListener {
     private long from = Timestamps.END;
     private long frontier = Timestamps.BEGINNING;
     private String failure = "";
+    private FeedState state = FeedState.STABLE;
 
     /** Subscribes in a new process of region r1. */
     RecordReader(Simulation simulation, String query, long requestedFrom) {
@@ -67,7 +69,13 @@ final class RecordReader implements QueryListener {
             tentativeRows.addAll(Row.listRows(tentative.rows(), schema));
         } else if (event instanceof QueryEvent.Undo undo) {
             tentativeRows.removeIf(row -> row.time() >= undo.from() && row.time() < undo.to());
+        } else if (event instanceof QueryEvent.Status status) {
+            state = status.state();
         }
+    }
+
+    FeedState getState() {
+        return state;
     }
 
     @Override

@@ -38,22 +38,27 @@ final class StatusTracker {
         return phase == Phase.STALLED;
     }
 
-    /** Records why no input arrives, or an empty list if some does. Paused streams alone are no stall.
+    /** Records why no input arrives, or an empty list if some does. Paused streams are listed only if no other input is absent.
      *
      * @param timeoutEndNanos before this time, a stall that begins now does not show in the status
      */
     void recordStallCause(List<MissingInput> report, long timeoutEndNanos) {
         List<MissingInput> cause = MissingInputs.mergeSilentInput(report);
-        if (MissingInputs.weighAbsentInput(cause) > 0) {
+        boolean isPaused = !cause.isEmpty() && cause.stream().allMatch(StatusTracker::isPaused);
+        if (isPaused || MissingInputs.weighAbsentInput(cause) > 0) {
             reportNanos = phase == Phase.FLOWING ? timeoutEndNanos : reportNanos;
             phase = Phase.STALLED;
-            stalledOn = cause.stream()
-                    .filter(entry -> entry.cause() != MissingInput.Cause.PAUSED)
-                    .toList();
+            stalledOn =
+                    cause.stream().filter(entry -> isPaused || !isPaused(entry)).toList();
         } else if (phase == Phase.STALLED) {
-            phase = Phase.RESUMING;
+            // A pause leaves nothing to correct.
+            phase = stalledOn.stream().allMatch(StatusTracker::isPaused) ? Phase.FLOWING : Phase.RESUMING;
             resumptionNanos = clock.monotonicNanos();
         }
+    }
+
+    private static boolean isPaused(MissingInput input) {
+        return input.cause() == MissingInput.Cause.PAUSED;
     }
 
     /** Records that the newest output is older than {@code max_delay} although input arrives, or with null that it is not. */
