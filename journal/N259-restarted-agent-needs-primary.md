@@ -7,7 +7,7 @@ Status: open
 **Cause.** `StreamPump` sends new spans only after a primary has admitted the repeated ones, so that a conflicting input adds nothing. Standbys have no primary. Once they
 know of their eviction, they also gave no stream status, which `ingest` needs to start.
 
-**Fixed: the status.** If no member answers, a standby describes the streams. Its frontiers may be old, so statements do not use them.
+**Fixed: the status.** If no member answers, a standby describes the streams. Its frontiers may be old, so statements do not use them, and the members get their whole timeout of 2 s first.
 
 **Open: repeated input,** as of `--follow`. A standby lacks the spans that were committed after its eviction, so it cannot tell whether the input conflicts with them. The
 source would need segments that it sends only as live copies and discards at a conflict. That was not built: it changes when spooled rows are deleted, for rows that are only late.

@@ -10,4 +10,7 @@ newer copy leaves the same files. The node deleted the current copy, so a sole m
 **Fix.** The node opens each directory and continues with the most complete log. It deletes the others only when that copy has taken part in a commit and has every
 retained entry. A time in the name was rejected, since it would make durability depend on the clock.
 
+A tester suspected that a damaged old directory blocks the intact one. Emptied, zeroed, cut and altered files do not. An I/O error does until it ends, because the
+unread directory may be the most complete.
+
 **Test.** `DuplicateCopyTest`.

@@ -10,4 +10,7 @@ partition waited for `FORCE RECOVERY`, and the status blamed the source.
 **Fix.** A sole member seals the damaged chunk with the index from its memory. The damaged entry then becomes a gap, which readers get as an error, and later rows continue.
 Nodes report their unrepaired copies, and `status QUERY` names them with the statement that ends the wait.
 
+**Limits.** The query continues after the gap, so its status has no blocker for it; readers and the log name it. A resend does not repair the entry, and gets `trimmed`,
+since its rows cannot be compared.
+
 **Test.** `DamagedSoleMemberTest`.
