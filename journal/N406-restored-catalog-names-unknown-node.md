@@ -1,11 +1,13 @@
 # N406: a restored catalog has replicas on a node that the inventory lacks
 
-Status: open
+Status: fixed
 
-**Found by** the operator tester, a model. After the restore of a backup from before a node's removal, its replicas were not replaced, and `nodes drain` did not know it. Nothing was lost.
+**Found by** the operator tester, a model. After the restore of a backup from before a node's removal, its replicas were not replaced, `nodes drain` did not know it, and
+`CREATE QUERY` could fail. Nothing was lost.
 
-**Cause.** Monitors watch only the nodes of `cluster.yaml`, and placement takes each replica's region from that file.
+**Cause.** Monitors watched only the nodes of `cluster.yaml`, and placement and ingest took each replica's region from that file.
 
-**Fix.** None was tried. The catalog would have to store the regions of its nodes, or placement and ingest would have to work without them.
+**Fix.** Every monitor also watches the nodes that have replicas but are not configured, under the usual rules for eviction. Such a node has no region, so it joins no
+ingest set. `nodes list`, `drain` and `remove` know it while it holds replicas or is draining.
 
-**Test.** `ReplicaReplacerTest.replicaOnANodeThatTheConfigurationLacksIsReplaced` is expected to fail.
+**Tests.** `ReplicaReplacerTest.replicaOnANodeThatTheConfigurationLacksIsReplaced` and `RemovedNodeTest.unconfiguredNodeBlocksNoQueryAndCanBeDrainedAndRemoved`.

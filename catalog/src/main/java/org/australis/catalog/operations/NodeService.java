@@ -1,5 +1,7 @@
 package org.australis.catalog.operations;
 
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -133,31 +135,31 @@ public final class NodeService {
     }
 
     private CompletableFuture<NodeDescription> handleStateRequest(Caller caller, NodeMethods.StateRequest request) {
-        ClusterConfig.Node node = config.getNode(request.node());
+        String node = request.node();
         return request.force()
-                ? fetchReports(Set.of(node.name()))
+                ? fetchReports(Set.of(node))
                         .thenCompose(reports -> setState(caller, node, request.state(), reports.isEmpty()))
                 : setState(caller, node, request.state(), false);
     }
 
     private CompletableFuture<NodeDescription> setState(
-            Caller caller, ClusterConfig.Node node, NodeState state, boolean abandonsFragments) {
+            Caller caller, String node, NodeState state, boolean abandonsFragments) {
         return synchronizeCatalog()
                 .thenCompose(snapshot -> {
                     endpoint.authenticator()
                             .requireValidToken(caller.principal().tokenHash());
+                    requireKnownNode(snapshot, node);
                     String refusal = findRefusal(snapshot, describeNode(snapshot, node), state, abandonsFragments);
                     if (refusal != null) {
-                        throw new AustralisException(
-                                AustralisException.Code.CONFLICT, "node " + node.name() + " " + refusal);
+                        throw new AustralisException(AustralisException.Code.CONFLICT, "node " + node + " " + refusal);
                     }
                     Transaction transaction = Transaction.create();
-                    config.nodes()
-                            .forEach(other -> transaction.requireUnchanged(snapshot, NodeEntry.KIND, other.name()));
+                    listNodeNames(snapshot)
+                            .forEach(other -> transaction.requireUnchanged(snapshot, NodeEntry.KIND, other));
                     if (state == NodeState.ACTIVE) {
-                        transaction.delete(NodeEntry.KIND, node.name());
+                        transaction.delete(NodeEntry.KIND, node);
                     } else {
-                        transaction.put(NodeEntry.KIND, node.name(), new NodeEntry(node.name(), state));
+                        transaction.put(NodeEntry.KIND, node, new NodeEntry(node, state));
                     }
                     return caller.check().requireWaiting().thenCompose(_ -> catalog.commitTransaction(transaction));
                 })
@@ -186,7 +188,9 @@ public final class NodeService {
             return "still holds " + node.replicas().size() + " replicas, such as "
                     + node.replicas().getFirst() + "; drain it first";
         }
-        return node.state() == NodeState.ACTIVE ? findCapacityRefusal(snapshot, node) : null;
+        return node.state() == NodeState.ACTIVE && config.hasNode(node.name())
+                ? findCapacityRefusal(snapshot, node)
+                : null;
     }
 
     private @Nullable String findCapacityRefusal(CatalogSnapshot snapshot, NodeDescription node) {
@@ -205,24 +209,42 @@ public final class NodeService {
                 : null;
     }
 
+    private void requireKnownNode(CatalogSnapshot snapshot, String node) {
+        if (!listNodeNames(snapshot).contains(node) && NodeEntry.isActive(snapshot, node)) {
+            throw new AustralisException(AustralisException.Code.NOT_FOUND, "the cluster has no node '" + node + "'");
+        }
+    }
+
+    /** Returns the configured nodes, and then those that only the catalog uses, as after a restore. */
+    private List<String> listNodeNames(CatalogSnapshot snapshot) {
+        Set<String> names = new LinkedHashSet<>();
+        config.nodes().forEach(node -> names.add(node.name()));
+        snapshot.list(PartitionEntry.KIND).forEach(partition -> names.addAll(partition.listHolders()));
+        PlacedFragment.listFragments(snapshot).forEach(fragment -> names.addAll(fragment.listReplicas()));
+        snapshot.list(NodeEntry.KIND).stream()
+                .filter(entry -> entry.state() == NodeState.DRAINING)
+                .forEach(entry -> names.add(entry.name()));
+        return List.copyOf(names);
+    }
+
     private NodeMethods.NodeList listNodes(CatalogSnapshot snapshot) {
-        return new NodeMethods.NodeList(config.nodes().stream()
+        return new NodeMethods.NodeList(listNodeNames(snapshot).stream()
                 .map(node -> describeNode(snapshot, node))
                 .toList());
     }
 
-    private NodeDescription describeNode(CatalogSnapshot snapshot, ClusterConfig.Node node) {
+    private NodeDescription describeNode(CatalogSnapshot snapshot, String node) {
         Stream<String> partitions = snapshot.list(PartitionEntry.KIND).stream()
-                .filter(partition -> partition.listHolders().contains(node.name()))
+                .filter(partition -> partition.listHolders().contains(node))
                 .map(partition -> "ingest partition " + partition.id());
         Stream<String> fragments = PlacedFragment.listFragments(snapshot).stream()
-                .filter(fragment -> fragment.listReplicas().contains(node.name()))
+                .filter(fragment -> fragment.listReplicas().contains(node))
                 .map(PlacedFragment::formatName);
         return new NodeDescription(
-                node.name(),
-                node.region(),
-                NodeEntry.findState(snapshot, node.name()),
-                config.catalogVoters().contains(node.name()),
+                node,
+                config.findRegion(node),
+                NodeEntry.findState(snapshot, node),
+                config.catalogVoters().contains(node),
                 Stream.concat(partitions, fragments).toList());
     }
 }

@@ -36,7 +36,7 @@ final class QueryGroups {
         boolean isScattered = replicasByStage.stream()
                         .limit(2)
                         .map(partitions ->
-                                config.getNode(partitions.getFirst().getFirst()).region())
+                                config.findRegion(partitions.getFirst().getFirst()))
                         .distinct()
                         .count()
                 > 1;

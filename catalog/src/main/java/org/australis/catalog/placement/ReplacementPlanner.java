@@ -228,12 +228,12 @@ final class ReplacementPlanner {
     private void updateDisplacement(ReplacementEntry entry) {
         DisplacementEntry previous =
                 snapshot.find(DisplacementEntry.KIND, DisplacementEntry.formatName(entry.toName(), entry.oldNode()));
-        String homeRegion = config.getNode(entry.oldNode()).region();
+        String homeRegion = config.findRegion(entry.oldNode());
         if (previous != null) {
             homeRegion = previous.homeRegion();
             transaction.delete(DisplacementEntry.KIND, previous.toName());
         }
-        if (!config.getNode(entry.newNode()).region().equals(homeRegion)) {
+        if (!homeRegion.isEmpty() && !config.findRegion(entry.newNode()).equals(homeRegion)) {
             DisplacementEntry next = new DisplacementEntry(
                     entry.query(), entry.queryId(), entry.stage(), entry.partition(), entry.newNode(), homeRegion);
             transaction.put(DisplacementEntry.KIND, next.toName(), next);

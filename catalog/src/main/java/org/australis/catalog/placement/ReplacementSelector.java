@@ -49,6 +49,6 @@ final class ReplacementSelector {
     }
 
     private String getRegion(String node) {
-        return config.getNode(node).region();
+        return config.findRegion(node);
     }
 }

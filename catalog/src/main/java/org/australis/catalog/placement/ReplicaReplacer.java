@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the fragment replicas of nodes that stay unreachable. A region's monitor watches the nodes of its own region,
- * and those of another only when the {@link LostRegionDetector} reports it.
+ * and those of another only when the {@link LostRegionDetector} reports it. Every monitor watches the nodes that have
+ * replicas but are not in the configuration.
  */
 public final class ReplicaReplacer {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReplacer.class);
@@ -75,9 +77,18 @@ public final class ReplicaReplacer {
             }
             return lostRegions
                     .findUnmonitoredNodes(this::isDraining)
+                    .thenApply(this::addUnconfiguredNodes)
                     .thenCompose(this::probeNodes)
                     .thenCompose(nodes -> measureLoads(nodes).thenCompose(loads -> planChanges(nodes, loads)));
         });
+    }
+
+    private List<String> addUnconfiguredNodes(List<String> nodes) {
+        Stream<String> unconfiguredNodes = PlacedFragment.listFragments(catalog.getSnapshot()).stream()
+                .flatMap(fragment -> fragment.listReplicas().stream())
+                .distinct()
+                .filter(node -> !endpoint.config().hasNode(node));
+        return Stream.concat(nodes.stream(), unconfiguredNodes).toList();
     }
 
     /** The replicas of a lost region or a draining node may go to any node, so all nodes are probed while there is one. */

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.InMemoryCatalog;
 import org.australis.catalog.RingCluster;
+import org.australis.catalog.metadata.DisplacementEntry;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
@@ -19,7 +20,6 @@ import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.feed.FeedState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaReplacerTest {
     private static final String LOST_NODE = "r01-n01";
@@ -64,12 +64,15 @@ class ReplicaReplacerTest {
 
     /** The catalog is from a backup that precedes the removal of region r02. */
     @Test
-    @ExpectedToFail(value = "N406", withExceptions = AssertionError.class)
     void replicaOnANodeThatTheConfigurationLacksIsReplaced() {
         ring = new RingCluster(1, 1, 2, 1);
         startCluster();
         ring.world.runFor(180 * SECOND);
         assertThat(listReplicas()).contains(NEW_NODE);
+        frontiersByNode.putAll(Map.of(LOST_NODE, 100L, NEW_NODE, 100L));
+        ring.world.runFor(60 * SECOND);
+        assertThat(listReplicas()).containsExactly(LOST_NODE, NEW_NODE);
+        assertThat(catalog.getSnapshot().list(DisplacementEntry.KIND)).isEmpty();
     }
 
     @Test

@@ -28,6 +28,11 @@ public record ClusterConfig(List<Node> nodes, List<String> catalogVoters, Map<St
         throw new AustralisException(AustralisException.Code.NOT_FOUND, "the cluster has no node '" + name + "'");
     }
 
+    /** Returns an empty string for a node that this file lacks, which a restored catalog can name. */
+    public String findRegion(String name) {
+        return hasNode(name) ? getNode(name).region() : "";
+    }
+
     public boolean hasNode(String name) {
         return nodes.stream().anyMatch(node -> node.name().equals(name));
     }

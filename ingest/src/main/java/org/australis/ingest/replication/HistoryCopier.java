@@ -199,8 +199,8 @@ final class HistoryCopier implements PeerSession.Handler {
                 .sorted(Comparator.<String, Boolean>comparing(
                                 node -> !endpoint.messenger().isResponsive(node))
                         .thenComparing(node -> !entry.members().contains(node))
-                        .thenComparing(node ->
-                                !endpoint.config().getNode(node).region().equals(endpoint.region())))
+                        .thenComparing(
+                                node -> !endpoint.config().findRegion(node).equals(endpoint.region())))
                 .toList();
     }
 

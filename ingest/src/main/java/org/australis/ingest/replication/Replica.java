@@ -283,7 +283,7 @@ final class Replica {
     }
 
     boolean isInHomeRegion(String node) {
-        return endpoint.config().getNode(node).region().equals(getEntry().id().region());
+        return endpoint.config().findRegion(node).equals(getEntry().id().region());
     }
 
     /** Returns a term of the current epoch that is later than {@code term} and than the promised one. */

@@ -73,10 +73,11 @@ public final class ReplicaSetPlanner {
     /**
      * Returns the best set, or null if no set has two nodes in two regions, as far as the cluster has them.
      *
-     * @param nodes the available nodes in order of preference. The first one is always chosen.
+     * @param availableNodes in order of preference. The first one is always chosen, and one with an unknown region never.
      */
     @Nullable
-    List<String> selectMembers(String homeRegion, List<String> nodes) {
+    List<String> selectMembers(String homeRegion, List<String> availableNodes) {
+        List<String> nodes = availableNodes.stream().filter(config::hasNode).toList();
         List<String> members = new ArrayList<>(nodes.stream()
                 .filter(node -> getRegion(node).equals(homeRegion))
                 .limit(HOME_MEMBER_COUNT)
@@ -132,6 +133,6 @@ public final class ReplicaSetPlanner {
     }
 
     private String getRegion(String node) {
-        return config.getNode(node).region();
+        return config.findRegion(node);
     }
 }
