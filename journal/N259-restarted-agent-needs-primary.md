@@ -12,4 +12,6 @@ know of their eviction, they also gave no stream status, which `ingest` needs to
 **Open: repeated input,** as of `--follow`. A standby lacks the spans that were committed after its eviction, so it cannot tell whether the input conflicts with them. The
 source would need segments that it sends only as live copies and discards at a conflict. That was not built: it changes when spooled rows are deleted, for rows that are only late.
 
+Admission by a standby was examined and not built either: the new spans that follow it would be spooled, and a primary would commit them even after refusing the repeated ones.
+
 **Tests.** `RestartedRegionTest.restartedAgentGetsTheStatusOfItsStreams`. `.repeatedInputOfARestartedAgentIsAdmitted` is expected to fail.
