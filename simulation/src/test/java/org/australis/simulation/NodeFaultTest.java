@@ -124,6 +124,15 @@ class NodeFaultTest {
             assertThat(subscriber.getReceipts())
                     .noneMatch(receipt ->
                             receipt.time() > stallTime && !receipt.rows().isEmpty());
+            // A subscriber also detects a stall by itself, but then cannot name the absent stage.
+            assertThat(subscriber.getReceipts().stream()
+                            .map(SubscriberHistory.Receipt::event)
+                            .filter(QueryEvent.Status.class::isInstance))
+                    .last()
+                    .isInstanceOfSatisfying(
+                            QueryEvent.Status.class,
+                            status -> assertThat(status.missing())
+                                    .anyMatch(input -> input.fragment().contains("/stage-2")));
         }
         simulation.verify();
     }
