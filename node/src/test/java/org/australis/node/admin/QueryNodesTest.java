@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.australis.catalog.CatalogState;
 import org.australis.catalog.metadata.QueryEntry;
@@ -14,14 +15,26 @@ import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.junit.jupiter.api.Test;
 
 class QueryNodesTest {
+    private static final String SELECT = "SELECT site, COUNT(*) AS n"
+            + " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND)) WHERE site = # GROUP BY window_start, window_end, site";
+
     /** This release cannot end a stage alone, so the test reports the status that an earlier one leaves. */
     @Test
     void queryWithAStageThatEndedAloneIsReplaced() {
+        verifyEndOfFirstStage(SELECT.replace("#", "1") + " UNION ALL " + SELECT.replace("#", "2"), true);
+    }
+
+    @Test
+    void queryWhoseOnlyInputHasEndedIsNotReplaced() {
+        verifyEndOfFirstStage(SELECT.replace("#", "1"), false);
+    }
+
+    private static void verifyEndOfFirstStage(String select, boolean expectsReplacement) {
         AdminFixture cluster = new AdminFixture(1, 3);
         cluster.executeSql(
                 AdminFixture.CREATE_TABLE + "CREATE STREAM '1' INTO events WITH (region = 'r01', site = '1');"
-                        + "CREATE QUERY q WITH (parallelism = 2) AS SELECT site, COUNT(*) AS n"
-                        + " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY window_start, window_end, site");
+                        + "CREATE STREAM '2' INTO events WITH (region = 'r01', site = '2');"
+                        + "CREATE QUERY q WITH (parallelism = 2) AS " + select);
         cluster.world.runFor(2 * Timestamps.SECOND);
         CatalogDraft draft = new CatalogDraft(
                 (CatalogState) cluster.getNode("r01-n01").getCatalog().getSnapshot());
@@ -32,11 +45,13 @@ class QueryNodesTest {
                 .fragments());
         assertThat(findReplacement(new QueryNodes(query, fragments), draft)).isNull();
 
+        fragments.sort(Comparator.comparingInt(FragmentStatus::stage));
         ObjectNode firstStage = Json.MAPPER.valueToTree(fragments.getFirst());
         fragments.set(
                 0, Json.MAPPER.convertValue(firstStage.put("stable_frontier", Timestamps.END), FragmentStatus.class));
 
-        assertThat(findReplacement(new QueryNodes(query, fragments), draft)).isEqualTo(query.plan());
+        assertThat(findReplacement(new QueryNodes(query, fragments), draft))
+                .isEqualTo(expectsReplacement ? query.plan() : null);
     }
 
     private static QueryPlan findReplacement(QueryNodes nodes, CatalogDraft draft) {
