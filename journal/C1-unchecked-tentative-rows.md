@@ -9,6 +9,6 @@ Status: open
   names as absent. No untrue row was found.
 - **Wrong guesses.** A semi-join's row over a subset need not be in the complete result: its first match can be later. A version cannot name a site
   that was added on the other side of a split, so such a site counts as absent until stable output has passed its start.
-- **Open part.** With absent input, the rows of `SESSION`, `CLUSTER`, `NEAREST_VERSION`, `PIPELINE` and `DEEP_PIPELINE` still pass, and so do those of
-  `transient_alert` in the benchmark's `TentativeRowChecker`. `soak --chains` checks queries of that shape exactly.
-- **Test.** `InvariantTest`.
+- **Open part.** With absent input, the rows of `SESSION`, `CLUSTER`, `NEAREST_VERSION`, `PIPELINE` and `DEEP_PIPELINE` still pass.
+  `soak --chains` checks queries of that shape exactly.
+- **Test.** `InvariantTest`, whose case of a session is expected to fail.

@@ -52,10 +52,7 @@ Afterwards 7 of 2,000 seeds lost a tuple, and 4 of those after a correction for 
 **Cost.** A label has about 15 bytes more per region, reading fragment and span. It is sent when it changes. A stage also revises when only the spans of
 its input have shrunk. An aggregate has two versions more often.
 
-The lanes tester, a model, found that the first version made rows up to 2 s late while 57 sites came and went: it kept and merged the spans once for each
-subset of absent sites. They are now kept once per region. That run also sent 4.6 times the WAN bytes of the release, which this does not reduce.
-The regression is not shown to be gone. With 20 cores the worst latency was then 1.5 s, but 75 s took 373 core-seconds, against 246 in 90 s for the release.
-On 4 cores of a busy machine it was 69 s.
+Sites that are often late make that cost large: [N443](N443-cost-of-absent-spans.md).
 
 **Failed attempt.** A prototype kept an incomplete version unless its own replica revised it, or the new one had all of its rows. In 31 seeds
 it kept a further version 4,061 times, and it missed a replica whose own input shrinks.

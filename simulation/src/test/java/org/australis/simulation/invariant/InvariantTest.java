@@ -23,12 +23,13 @@ import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each invariant must reject a real history after one deliberate change. */
 class InvariantTest {
     private static final QuerySpec QUERY = QuerySpec.of(QueryTemplate.TUMBLE, "regions = 'r1,r3'");
 
-    private final History history = runRegionSplit();
+    private final History history = runRegionSplit(QUERY);
     private final SubscriberHistory subscriber = history.subscribers().getFirst();
     private final List<Receipt> receipts = subscriber.getReceipts();
 
@@ -171,6 +172,20 @@ class InvariantTest {
         assertDoubleCountIsFound();
     }
 
+    @Test
+    @ExpectedToFail(value = "C1", withExceptions = AssertionError.class)
+    void tentativeSessionOfMoreRowsThanTheInputHasIsUnsafe() {
+        History sessions = runRegionSplit(QuerySpec.of(QueryTemplate.SESSION, "regions = 'r1,r3'"));
+        List<Object> values = findFirstWithRows(
+                        sessions.subscribers().getFirst().getReceipts(), QueryEvent.Tentative.class)
+                .rows()
+                .getFirst()
+                .values();
+        values.set(values.size() - 1, Long.MAX_VALUE);
+
+        assertThat(Invariant.checkAll(sessions)).extracting(Violation::severity).contains(Violation.Severity.SAFETY);
+    }
+
     private void assertDoubleCountIsFound() {
         List<Object> values = findFirstWithRows(receipts, QueryEvent.Tentative.class)
                 .rows()
@@ -245,8 +260,8 @@ class InvariantTest {
                 .hasSizeGreaterThan(tentativeRows.size() * 3 / 4);
     }
 
-    private static History runRegionSplit() {
-        Simulation simulation = new Simulation(1, new Topology(3, 2, 1), List.of(QUERY));
+    private static History runRegionSplit(QuerySpec query) {
+        Simulation simulation = new Simulation(1, new Topology(3, 2, 1), List.of(query));
         simulation.getNetwork().isolate("r2");
         simulation.runFor(30 * SECOND);
         return simulation.verify();
