@@ -177,7 +177,12 @@ class InvariantTest {
     void tentativeSessionOfMoreRowsThanTheInputHasIsUnsafe() {
         History sessions = runRegionSplit(QuerySpec.of(QueryTemplate.SESSION, "regions = 'r1,r3'"));
         List<Object> values = findFirstWithRows(
-                        sessions.subscribers().getFirst().getReceipts(), QueryEvent.Tentative.class)
+                        sessions.subscribers().getFirst().getReceipts().stream()
+                                .filter(receipt -> receipt.event() instanceof QueryEvent.Tentative event
+                                        && event.missing().stream()
+                                                .anyMatch(input -> input.cause() == MissingInput.Cause.ABSENT))
+                                .toList(),
+                        QueryEvent.Tentative.class)
                 .rows()
                 .getFirst()
                 .values();
