@@ -5,8 +5,8 @@ import org.australis.core.time.Span;
 
 /** Receives the damaged spans of a query's record that no replica has. The caller repeats each request until the catalog shows it. */
 public interface LostRecordHandler {
-    /** Requests a repair of as much of {@code lostSpan} as possible, and returns whether that includes its start. */
-    boolean requestRepair(QueryEntry version, Span lostSpan);
+    /** Requests a repair of as much of {@code lostSpan} as possible, and returns the end of the prefix that remains a gap. */
+    long requestRepair(QueryEntry version, Span lostSpan);
 
     void deleteRepair(QueryEntry repair);
 }

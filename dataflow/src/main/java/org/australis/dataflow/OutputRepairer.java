@@ -100,14 +100,18 @@ final class OutputRepairer {
         }
     }
 
-    /** Returns whether no peer has the damaged span of {@code output} at {@code time}, and it cannot be recomputed. */
-    boolean isLost(int output, long time) {
+    /** Returns the end of the damaged span from {@code time} that no peer has and that cannot be recomputed, or {@code time}. */
+    long findLostEnd(int output, long time) {
         Span lostSpan = findRefusedPrefix(
                 output,
                 outputs.get(output).findDamagedSpans(time, Timestamps.END).getFirst());
-        return lostSpan != null
-                && listRepairCandidates(new Span(time, time + 1)).isEmpty()
-                && !requestRepair(lostSpan);
+        if (lostSpan == null) {
+            return time;
+        }
+        long repairStart = listRepairCandidates(lostSpan).stream()
+                .mapToLong(candidate -> candidate.span().from())
+                .reduce(lostSpan.to(), Math::min);
+        return repairStart == time ? time : Math.min(repairStart, requestRepair(lostSpan));
     }
 
     /** Returns the start of the first damaged span that a peer may still have, or {@code Timestamps.END}. */
@@ -140,8 +144,8 @@ final class OutputRepairer {
         return end > damage.from() ? new Span(damage.from(), end) : null;
     }
 
-    private boolean requestRepair(Span lostSpan) {
-        return isRecord() && lostRecordHandler.requestRepair(query.getEntry(), lostSpan);
+    private long requestRepair(Span lostSpan) {
+        return isRecord() ? lostRecordHandler.requestRepair(query.getEntry(), lostSpan) : lostSpan.to();
     }
 
     private boolean isRecord() {

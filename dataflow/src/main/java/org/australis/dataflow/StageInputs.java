@@ -2,7 +2,9 @@ package org.australis.dataflow;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -51,7 +53,7 @@ final class StageInputs implements FragmentInput {
     /** The tables of the scans whose first stream the query awaits. They hold the stable frontier back like a silent channel. */
     private final List<MissingInput> emptyScans = new ArrayList<>();
 
-    private final List<FeedReceiver> scanReceivers = new ArrayList<>();
+    private final Map<FeedReceiver, Long> lookbacksByScanReceiver = new LinkedHashMap<>();
 
     /**
      * Versions produce no output by themselves and can be sent far ahead, so they start no deadline and end no stall. Nor does the
@@ -108,7 +110,7 @@ final class StageInputs implements FragmentInput {
         allChannels.forEach(channel -> channel.getReceiver().close());
         channels.clear();
         progress.clearChannels();
-        scanReceivers.clear();
+        lookbacksByScanReceiver.keySet().clear();
         versionChannels.clear();
         streams = newStreams;
         createChannels();
@@ -187,8 +189,9 @@ final class StageInputs implements FragmentInput {
 
     /** One scan that is behind suggests a slow node, which another ingest member can replace. Several suggest an overload. */
     private void replaceSlowScan() {
-        List<FeedReceiver> busyReceivers =
-                scanReceivers.stream().filter(FeedReceiver::isProducerBusy).toList();
+        List<FeedReceiver> busyReceivers = lookbacksByScanReceiver.keySet().stream()
+                .filter(FeedReceiver::isProducerBusy)
+                .toList();
         if (busyReceivers.size() == 1
                 && busyReceivers
                         .getFirst()
@@ -221,7 +224,7 @@ final class StageInputs implements FragmentInput {
     @Override
     public boolean hasUnreachableStage() {
         return channels.stream()
-                .anyMatch(channel -> !scanReceivers.contains(channel.getReceiver())
+                .anyMatch(channel -> !lookbacksByScanReceiver.containsKey(channel.getReceiver())
                         && channel.getLiveFrontier() < union.findRecentInputStart()
                         && !channel.getReceiver().isAnyReplicaResponsive());
     }
@@ -306,7 +309,7 @@ final class StageInputs implements FragmentInput {
     String findUpstreamFailure(boolean isScan) {
         for (InputChannel channel : channels) {
             String failure = channel.getReceiver().findFailure();
-            if (failure != null && scanReceivers.contains(channel.getReceiver()) == isScan) {
+            if (failure != null && lookbacksByScanReceiver.containsKey(channel.getReceiver()) == isScan) {
                 return failure;
             }
         }
@@ -331,9 +334,10 @@ final class StageInputs implements FragmentInput {
 
     /** Returns the time before which every ingest member of some region has refused input, or {@code BEGINNING}. */
     long findIngestRetainedFrom() {
-        return scanReceivers.stream()
-                .filter(FeedReceiver::isTrimmedEverywhere)
-                .mapToLong(FeedReceiver::findRetainedFrom)
+        // A scan names the start of its output, which is one lookback after that of its input.
+        return lookbacksByScanReceiver.entrySet().stream()
+                .filter(entry -> entry.getKey().isTrimmedEverywhere())
+                .mapToLong(entry -> Timestamps.subtract(entry.getKey().findRetainedFrom(), entry.getValue()))
                 .reduce(Timestamps.BEGINNING, Math::max);
     }
 
@@ -444,7 +448,7 @@ final class StageInputs implements FragmentInput {
             OpenWindows windows = new OpenWindows(
                     OutputGrid.findScanGrid(query.getEntry().plan(), scan), scan.lookback(), mustBeContinuous);
             for (InputChannel channel : added) {
-                scanReceivers.add(channel.getReceiver());
+                lookbacksByScanReceiver.put(channel.getReceiver(), scan.lookback());
                 channel.setOpenWindows(windows);
             }
         }

@@ -401,7 +401,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 from,
                 to,
                 this::isClosed,
-                time -> repairer.isLost(partition, time),
+                time -> repairer.findLostEnd(partition, time),
                 this::onFailure);
     }
 

@@ -8,10 +8,16 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.io.Capacities;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.node.admin.RecordRecomputer;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
@@ -136,6 +142,82 @@ class RecomputedRecordTest {
         assertThat(reader.getStableRows()).hasSize(30);
     }
 
+    @Test
+    void gapOfADroppedQueryEndsWhereItsRepairBegins() {
+        createQuery(2);
+        sendSeconds(160);
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(15 * SECOND);
+
+        eraseRecordNodes();
+
+        long gapEnd = readGapEnd();
+        assertThat(gapEnd).isLessThanOrEqualTo(getTrimLimit() + 2 * SECOND);
+        assertRecordIsCompleteFrom(gapEnd);
+    }
+
+    @Test
+    void gapOfAnEndedVersionEndsAtItsBoundary() {
+        script.createStream(READINGS, 1);
+        script.cluster.executeSql("CREATE STREAM '2' INTO readings WITH (region = 'r1')");
+        script.startSource(READINGS, 2);
+        script.createQuery("q", "replicas = 2", WINDOW_COUNTS.replace("GROUP BY", "WHERE stream_id = 2 GROUP BY"));
+        script.commitSegment(2, 0, 4, new ScriptedCluster.Reading(1, 0));
+        script.cluster.executeSql("ALTER STREAM '2' INTO readings CLOSE");
+        sendSeconds(160);
+
+        eraseRecordNodes();
+        script.world.runFor(30 * SECOND);
+
+        VersionSpan span = script.cluster.getCatalog().get(QueryEntry.KIND, "q").span();
+        assertThat(readGapEnd()).isEqualTo(span.from());
+        RecordRecomputer recomputer = new RecordRecomputer(
+                script.world.getProcess("r1-n1").getEnvironment().scheduler(),
+                (ReplicatedCatalog) script.cluster.getNode("r1-n1").getCatalog());
+        QueryEntry endedVersion = script.cluster.getCatalog().get(QueryEntry.KIND, span.predecessor());
+        assertThat(recomputer.requestRepair(endedVersion, new Span(0, Timestamps.END)))
+                .isEqualTo(span.from());
+    }
+
+    @Test
+    void recomputationReadsAllRetainedInputOfAScanWithALookback() {
+        createQuery(2);
+        sendSeconds(160);
+        script.world.runFor(30 * SECOND);
+
+        eraseRecordNodes();
+        script.world.runFor(30 * SECOND);
+
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").span().inputFrom())
+                .isBetween(0L, getTrimLimit());
+        assertRecordIsCompleteFrom(readGapEnd());
+    }
+
+    private long getTrimLimit() {
+        return TrimLimitEntry.findLimit(script.cluster.getCatalog(), READINGS);
+    }
+
+    /** Subscribes from the beginning, and returns the time that the error names. */
+    private long readGapEnd() {
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runUntil(() -> !reader.getFailure().isEmpty(), 60 * SECOND);
+        String failure = reader.getFailure();
+        assertThat(failure).containsPattern("has a gap.*retained from 1970");
+        return Timestamps.fromInstant(Instant.parse(failure.substring(failure.lastIndexOf(' ') + 1)));
+    }
+
+    private void assertRecordIsCompleteFrom(long time) {
+        RecordReader reader = script.subscribe("q", time);
+        script.world.runUntil(() -> reader.getFrontier() >= nextSecond * SECOND, 30 * SECOND);
+        assertThat(reader.formatStableValues()).isEqualTo(listExpectedValues((int) (time / (2 * SECOND))));
+    }
+
+    private List<String> listExpectedValues(int firstWindow) {
+        return IntStream.range(firstWindow, nextSecond / 2)
+                .mapToObj(window -> "[" + Instant.ofEpochSecond(2L * window) + ", 2]")
+                .toList();
+    }
+
     private void eraseRecordNodes() {
         for (String node : script.cluster.listReplicas("q", -1)) {
             script.world.getProcess(node).getEnvironment().storage().delete("fragments");
@@ -188,10 +270,7 @@ class RecomputedRecordTest {
 
     private void assertRecordReachesInput(RecordReader reader) {
         script.waitUntilStable(reader, nextSecond);
-        assertThat(reader.formatStableValues())
-                .isEqualTo(IntStream.range(0, nextSecond / 2)
-                        .mapToObj(window -> "[" + Instant.ofEpochSecond(2L * window) + ", 2]")
-                        .toList());
+        assertThat(reader.formatStableValues()).isEqualTo(listExpectedValues(0));
     }
 
     private void sendSeconds(int count) {

@@ -50,6 +50,20 @@ class SkippedFailureTest extends FailingQueryFixture {
     }
 
     @Test
+    void boundaryInTheFutureCanBeCancelledAlthoughItsStartIsPast() {
+        failQuery();
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01 00:00:05') AS"
+                + " SELECT MIN(amount) AS first_amount, MAX(amount) AS second_amount"
+                + ScriptedCluster.TUMBLING_WINDOWS.replace("SECOND", "MINUTE"));
+        sendSeconds(20);
+
+        script.cluster.executeSql(REPLACEMENT);
+        sendSeconds(10);
+
+        assertThat(readCompleteRecord()).hasSize(nextSecond - 1 + BURST_ROW_COUNT);
+    }
+
+    @Test
     void startInTheFutureCanBeCancelled() {
         failQuery();
         script.cluster.executeSql(SKIPPING_REPLACEMENT.replace("00:00:05", "12:00:00"));

@@ -33,6 +33,27 @@ class UnboundedReplacementTest {
         assertThat(reader.formatStableValues()).containsExactly("[10]", "[10]", "[10]", "[10]");
     }
 
+    @Test
+    void requestedStartMayPrecedeThatOfThePredecessor() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        RecordReader reader = script.createQuery("q", "replicas = 2", COUNTS);
+        for (int second = 0; second < 40; second++) {
+            script.sendSecond(1, second);
+            script.world.runFor(SECOND);
+            if (second == 13) {
+                script.cluster.executeSql(
+                        "CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:13Z') AS"
+                                + " SELECT CAST(1 AS BIGINT) AS row_count FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))");
+            } else if (second == 15) {
+                script.cluster.executeSql(
+                        "CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:01Z') AS " + THROTTLED_COUNTS);
+            }
+        }
+
+        script.waitUntilStable(reader, 40);
+        assertThat(reader.formatStableValues()).endsWith("[1]", "[10]", "[10]", "[10]");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {COUNTS, THROTTLED_COUNTS})
     void successorDoesNotOmitAWindowThatBeganBeforeTheStartOfItsPredecessor(String select) {

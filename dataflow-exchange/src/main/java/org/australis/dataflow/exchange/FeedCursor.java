@@ -4,7 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -21,22 +21,22 @@ public final class FeedCursor implements BacklogSender.Cursor {
     private final Feed feed;
     private final long end;
     private final BooleanSupplier isClosed;
-    private final LongPredicate isLost;
+    private final LongUnaryOperator lostEndFinder;
     private final Consumer<RuntimeException> failureListener;
     private long position;
     private long prefetchedEnd = Timestamps.BEGINNING;
 
     /** Creates a cursor on a feed that stays readable until {@code isClosed}. A read error goes to {@code failureListener}, unless the
-     * feed has quarantined the span; {@code isLost} tells whether no replica has the damaged span at a time. */
+     * feed has quarantined the span; {@code lostEndFinder} maps a damaged time to the end of its lost span, or to itself if it is not lost. */
     public FeedCursor(
             Feed feed,
             long from,
             long to,
             BooleanSupplier isClosed,
-            LongPredicate isLost,
+            LongUnaryOperator lostEndFinder,
             Consumer<RuntimeException> failureListener) {
         this.isClosed = isClosed;
-        this.isLost = isLost;
+        this.lostEndFinder = lostEndFinder;
         this.failureListener = failureListener;
         this.feed = feed;
         position = from;
@@ -87,7 +87,10 @@ public final class FeedCursor implements BacklogSender.Cursor {
                 session.close();
                 failureListener.accept(exception);
             } else if (damage.getFirst().from() == position) {
-                session.send(new FeedMessage.Damaged(damage.getFirst().to(), isLost.test(position))::write);
+                long lostEnd = lostEndFinder.applyAsLong(position);
+                boolean isLost = lostEnd > position;
+                session.send(new FeedMessage.Damaged(
+                        isLost ? lostEnd : damage.getFirst().to(), isLost)::write);
             } else {
                 // Another block serves the start of the step. The next step ends with it.
                 prefetchedEnd = position;

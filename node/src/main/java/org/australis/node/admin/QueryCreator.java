@@ -85,8 +85,9 @@ final class QueryCreator {
                 throw AustralisException.invalid("query " + oldVersion.name()
                         + " has other WITHIN tolerances in its key; its replacement needs the same option key");
             }
-            return query.withSpan(new VersionSpan(
-                    "", Timestamps.BEGINNING, statement.options().boundary(), Timestamps.END, false));
+            long requestedStart = start instanceof StartOption.At(long timestamp) ? timestamp : Timestamps.BEGINNING;
+            return query.withSpan(
+                    new VersionSpan("", requestedStart, statement.options().boundary(), Timestamps.END, false));
         });
     }
 

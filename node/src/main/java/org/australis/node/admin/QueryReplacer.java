@@ -258,6 +258,15 @@ final class QueryReplacer {
                     "the record of query " + oldVersion.name() + " ends at " + Timestamps.format(recordEnd)
                             + ", but the retained input lets the new SQL begin only at " + Timestamps.format(boundary)
                             + "; repeat the statement if an ingest member is down or copying, resume the query first,"
+                            + (oldVersion.start()
+                                                    > Math.max(
+                                                            candidate.start(),
+                                                            QueryIdentityEntry.resolveStart(
+                                                                    draft.getSnapshot(), oldVersion))
+                                            && VersionPlanner.hasUnboundedLookback(candidate.plan())
+                                    ? " give a start before the failed version's, "
+                                            + Timestamps.format(oldVersion.start()) + ","
+                                    : "")
                             + " or accept the gap with start = '"
                             + Timestamps.format(resolveEarliestStart(draft, candidate.plan())) + "'");
         }

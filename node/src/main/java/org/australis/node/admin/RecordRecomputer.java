@@ -38,18 +38,19 @@ public final class RecordRecomputer implements LostRecordHandler {
     }
 
     @Override
-    public boolean requestRepair(QueryEntry version, Span lostSpan) {
+    public long requestRepair(QueryEntry version, Span lostSpan) {
         if (isLostRepair(catalog.getSnapshot(), version, lostSpan)) {
             // The replicas of the record then request another one.
             deleteRepair(version);
-            return true;
+            return lostSpan.from();
         }
         Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, lostSpan);
         if (span != null) {
             tryCommit(version, draft -> putRepair(draft, version, lostSpan));
+            return span.from();
         }
         // A later version serves the output after the boundary.
-        return lostSpan.from() >= version.span().to() || (span != null && span.from() == lostSpan.from());
+        return Math.clamp(version.span().to(), lostSpan.from(), lostSpan.to());
     }
 
     @Override

@@ -1,8 +1,8 @@
 package org.australis.node.admin;
 
-import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
@@ -14,30 +14,31 @@ import org.australis.sql.statement.StartOption;
 
 /**
  * The failed versions whose gap a replacement accepts by its {@code start}. Each runs once more, and then releases its input.
- * A {@code start} in the future accepts none, since a later statement can still cancel that version.
+ * A boundary that the input has not reached accepts none, since a later statement can still move it back.
+ *
+ * @param inputTimesByVersionId the latest event time of the tables of each failed version
  */
-record SkippedFailures(List<Long> versionIds) {
+record SkippedFailures(Map<Long, Long> inputTimesByVersionId) {
     static CompletableFuture<SkippedFailures> fetchVersions(
             StreamAdministration streams, CatalogSnapshot snapshot, QueryEntry latest, StartOption option) {
-        long start = option instanceof StartOption.At(long timestamp) ? timestamp : Timestamps.END;
         return Futures.collectAll(latest.listVersions(snapshot).stream()
                         // A version that cannot tell how much it has delivered must keep its input.
-                        .filter(version -> start != Timestamps.END
+                        .filter(version -> option instanceof StartOption.At
                                 && QueryFailures.read(snapshot, version).findRecordEnd() != Timestamps.END)
                         .flatMap(version -> version.plan().scans().stream()
                                 .map(scan -> streams.findLatestTime(scan.table())
                                         .exceptionally(_ -> Timestamps.BEGINNING)
-                                        .thenApply(time ->
-                                                Optional.of(version.id()).filter(_ -> time >= start))))
+                                        .thenApply(time -> Map.entry(version.id(), time))))
                         .toList())
-                .thenApply(ids -> new SkippedFailures(
-                        ids.stream().flatMap(Optional::stream).toList()));
+                .thenApply(times -> new SkippedFailures(
+                        times.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max))));
     }
 
     /** Drains each version that {@code draft} has replaced but not continued. */
     void putDrains(CatalogDraft draft) {
         for (QueryEntry version : draft.getSnapshot().list(QueryEntry.KIND)) {
-            if (versionIds.contains(version.id()) && !version.dropped()) {
+            Long inputTime = inputTimesByVersionId.get(version.id());
+            if (inputTime != null && inputTime >= version.span().to() && !version.dropped()) {
                 DrainEntry drain = new DrainEntry(version.id(), version.span().to(), true, false, Timestamps.END);
                 draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
                 draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());

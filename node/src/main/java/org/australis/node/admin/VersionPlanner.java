@@ -22,7 +22,7 @@ final class VersionPlanner {
     /**
      * Ends {@code oldVersion} in the draft, and continues it with the plan and placement of {@code candidate}.
      *
-     * @param candidate its start is the earliest that the retained input and the statement allow, and its span begins at the requested boundary, if any
+     * @param candidate its start is the earliest that the retained input and the statement allow, and its span has the requested start and boundary, if any
      * @param minBoundary the old version has no stable output after it, or the new version has the same
      * @return the boundary
      */
@@ -111,9 +111,16 @@ final class VersionPlanner {
     }
 
     private static long computeStart(CatalogSnapshot snapshot, QueryEntry oldVersion, QueryEntry candidate) {
-        return hasUnboundedLookback(candidate.plan())
-                ? Math.max(oldVersion.start(), candidate.start())
-                : resolveQueryStart(snapshot, oldVersion, candidate);
+        long queryStart = resolveQueryStart(snapshot, oldVersion, candidate);
+        if (!hasUnboundedLookback(candidate.plan())) {
+            return queryStart;
+        }
+        // Only a requested start lets a version read earlier input than its predecessor.
+        long requestedStart = candidate.span().inputFrom();
+        long minStart = requestedStart == Timestamps.BEGINNING
+                ? oldVersion.start()
+                : Math.min(oldVersion.start(), Math.max(queryStart, requestedStart));
+        return Math.max(minStart, candidate.start());
     }
 
     /** Returns the time before which the successor's windows may be omitted. A recomputation must repeat the output of {@code oldVersion}. */

@@ -11,7 +11,9 @@ import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
+import org.australis.protocol.admin.ClusterStatus;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +118,22 @@ class OutdatedPlanTest {
         cluster.executeSql("CREATE OR REPLACE QUERY q " + definition);
         cluster.world.runFor(SECOND);
         assertThat(getPlanProblem()).isEmpty();
+    }
+
+    @Test
+    void stageThatEndsJustBeforeItsConsumersHasNotEndedAlone() {
+        cluster.executeSql("CREATE QUERY q WITH (placement = 'staged', parallelism = 2) AS SELECT snr, COUNT(*) AS n"
+                + " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY window_start, window_end, snr;"
+                + "ALTER STREAM '1' INTO events CLOSE");
+        cluster.world.runFor(5 * SECOND);
+        List<ClusterStatus.FragmentStatus> firstStage =
+                cluster.await(cluster.client.getStatus("q")).queries().getFirst().fragments().stream()
+                        .filter(fragment -> fragment.stage() == 0)
+                        .toList();
+        assertThat(getQuery().stages()).hasSizeGreaterThan(1);
+        assertThat(firstStage).isNotEmpty().allMatch(fragment -> fragment.stableFrontier() == Timestamps.END);
+
+        assertThat(new QueryNodes(getQuery(), firstStage).hasEndedStage()).isFalse();
     }
 
     @Test

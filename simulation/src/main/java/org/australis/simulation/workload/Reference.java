@@ -40,6 +40,12 @@ public final class Reference {
     /** Built when it is first needed. */
     private final Map<RowId, Batch> rowsById = new HashMap<>();
 
+    public static QueryPlan getPlan(QueryTemplate template) {
+        return PLANS.computeIfAbsent(
+                template,
+                key -> QueryPlanner.plan(SqlText.of(key.getSelect()), InputData.CATALOG, PlannerOptions.DEFAULT));
+    }
+
     public void addInput(String table, int site, int tick, Batch rows) {
         if (!rows.isEmpty()) {
             completeResults.clear();
@@ -108,9 +114,7 @@ public final class Reference {
 
     private static List<Row> computeResultOverBatches(
             QueryTemplate template, long start, Function<String, List<Batch>> batchesByTable) {
-        QueryPlan plan = PLANS.computeIfAbsent(
-                template,
-                key -> QueryPlanner.plan(SqlText.of(key.getSelect()), InputData.CATALOG, PlannerOptions.DEFAULT));
+        QueryPlan plan = getPlan(template);
         Map<String, Batch> referenceTables = Map.of(InputData.LABELS, InputData.createLabels());
         LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, referenceTables, Long.MAX_VALUE));
         for (String table : InputData.listTables(0)) {
