@@ -132,6 +132,10 @@ final class OperatorPipeline implements Pipeline {
     public @Nullable Chunk runStep(List<PortBatch> input, long from, long limit, boolean allowsLargeOutput) {
         boolean canOverflow =
                 Timestamps.add(from, graph.safeStepDuration()) < limit || isLargeInput(input, from, limit);
+        if (!allowsLargeOutput
+                && needsLargeCopies(input, canOverflow || graph.stateGrowth().canEmitTable(from, limit))) {
+            return null;
+        }
         for (long boundary = limit; ; ) {
             boolean isSingleTimestamp = boundary <= from + 1;
             isStepRepeatable = canOverflow && !(isSingleTimestamp && allowsLargeOutput);
@@ -166,15 +170,21 @@ final class OperatorPipeline implements Pipeline {
         }
     }
 
+    /** Operators copy their input into their state. A fork, or the output of a whole table, copies the state. */
+    private boolean needsLargeCopies(List<PortBatch> input, boolean copiesState) {
+        long limitBytes = graph.memoryQuotaBytes() / 4;
+        return PortBatch.estimateTotalBytes(input) > limitBytes
+                || (copiesState && estimateStateBytes() > limitBytes && estimateForkBytes() > limitBytes);
+    }
+
     /** Returns whether the input exceeds a chunk, or could fill the quota with state that shorter steps would release in time. */
     private boolean isLargeInput(List<PortBatch> input, long from, long limit) {
-        long inputBytes = 0;
         long growthBytes = 0;
         for (PortBatch batch : input) {
-            inputBytes += batch.rows().estimateBytes();
             growthBytes += graph.stateGrowth().estimateMaxBytes(batch.rows(), from, limit);
         }
-        return inputBytes > chunkBytes || estimateStateBytes() + growthBytes > graph.memoryQuotaBytes();
+        return PortBatch.estimateTotalBytes(input) > chunkBytes
+                || estimateStateBytes() + growthBytes > graph.memoryQuotaBytes();
     }
 
     @Override

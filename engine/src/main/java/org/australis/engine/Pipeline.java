@@ -31,7 +31,8 @@ public interface Pipeline {
      *
      * @param input all rows with a result time in {@code [from, limit)}
      * @param from no input or output precedes it
-     * @param allowsLargeOutput whether the output of one timestamp may fill the memory quota
+     * @param allowsLargeOutput whether the output of one timestamp may fill the memory quota, and the step may copy input or
+     *     state of over a quarter of it. The caller must limit how many such steps run at once.
      * @return null, with the state unchanged, if the step needs {@code allowsLargeOutput}
      * @throws org.australis.core.AustralisException as {@link #advance}. The output of one timestamp is never divided.
      */

@@ -197,6 +197,26 @@ class PipelineTest {
         assertThat(matcher.matches("beam1", "north")).isFalse();
     }
 
+    @Test
+    void onlyStepsThatCopyLargeInputOrStateNeedLargeOutput() {
+        PlanNode window = new PlanNode.WindowAggregate(
+                INPUT, PlanNode.WindowAggregate.Phase.PARTIAL, 0, 10, 10, 0, List.of(1), List.of(), false, false);
+        Pipeline pipeline = PipelineCompiler.compile(window, OPTIONS).create();
+        List<PortBatch> burst = List.of(
+                new PortBatch(0, createRows(11, IntStream.range(0, 250_000).toArray())));
+        List<PortBatch> forkingInput = List.of(new PortBatch(0, createRows(13, new int[60_000])));
+
+        assertThat(pipeline.runStep(List.of(new PortBatch(0, createRows(1, 1))), 1, 11, false))
+                .isNotNull();
+        assertThat(pipeline.runStep(burst, 11, 12, false)).isNull();
+        assertThat(pipeline.runStep(burst, 11, 12, true)).isNotNull();
+        assertThat(pipeline.runStep(List.of(), 12, 13, false)).isNotNull();
+        assertThat(pipeline.runStep(forkingInput, 13, 14, false)).isNull();
+        assertThat(pipeline.runStep(List.of(), 13, 20, false)).isNotNull();
+        assertThat(pipeline.runStep(List.of(), 20, 21, false)).isNull();
+        assertThat(pipeline.advance(21).rowCount()).isEqualTo(250_000);
+    }
+
     /** Keeps the rows with {@code 10 / n > 0}. */
     private static PlanNode createDivisionFilter() {
         Expression quotient = createCall(ScalarFunction.DIVIDE, DataType.INT, 10, createColumn(SCHEMA, "n"));

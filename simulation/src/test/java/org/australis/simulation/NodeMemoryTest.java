@@ -57,6 +57,25 @@ class NodeMemoryTest {
     }
 
     @Test
+    void stagesThatReleaseLargeInputWhileWaitingLoseNoRow() {
+        List<RecordReader> readers = IntStream.range(0, 4)
+                .mapToObj(index -> script.createQuery(
+                        "q" + index,
+                        "regions = 'r2,r3'",
+                        "SELECT amount, CHAR_LENGTH(MAX(LPAD(CAST(amount AS VARCHAR), 5000, 'x'))) AS text_length"
+                                + TUMBLING_WINDOWS + ", amount"))
+                .toList();
+
+        fixture.sendLiveRows(0, 10, 100, false);
+        fixture.sendLiveRows(10, 12, 1, false);
+
+        for (RecordReader reader : readers) {
+            script.waitUntilStable(reader, 11);
+            assertThat(reader.formatStableValues()).hasSize(1000).allMatch(row -> row.endsWith(" 5000]"));
+        }
+    }
+
+    @Test
     void idleTablesReleaseTheirCaches() {
         for (int stream = 3; stream < 6; stream++) {
             script.cluster.executeSql("CREATE TABLE t" + stream + " (ts TIMESTAMP(6), stream_id INT, amount DOUBLE);"

@@ -114,6 +114,9 @@ final class BlockFiles {
         filesByEnd.remove(previousKey);
         addFile(file);
         end = file.getTo();
+        if (block.getLast().isLarge()) {
+            cachedLargeBlock = new SoftReference<>(block);
+        }
     }
 
     /** Stores consecutive blocks in a new file, and starts its sync. Their spans are no longer damaged. */

@@ -54,6 +54,9 @@ final class SegmentLog {
         if (extended != null) {
             tail.removeLast();
             tail.addLast(extended);
+        } else if (segment.isLarge()) {
+            flush();
+            files.append(List.of(segment));
         } else {
             // The newest segment stays in memory, because a reader that keeps up needs only that one.
             if (tailBytes >= blockBytes) {

@@ -247,6 +247,8 @@ public final class Lane {
 
     /** Input that has been read. {@link #computeOutput} may run on another thread, and {@link #advanceLane} follows on the loop. */
     public final class Step {
+        private static final long MAX_RETAINED_INPUT_BYTES = 1 << 20;
+
         private final FragmentInput input;
         private final long from = cursor;
         private final long to;
@@ -257,16 +259,37 @@ public final class Lane {
         private final long previousErrorCount;
         private long boundary;
         private boolean needsLargeOutput;
+        private boolean isInputReleased;
 
         private Step(FragmentInput input, long to, boolean isCommitted) {
             this.input = input;
             this.to = to;
             this.isCommitted = isCommitted;
-            missing = input.read(from, to, (rows, port) -> batches.add(new PortBatch(port, rows)));
+            missing = readInput();
             stepEnd = Math.max(stepEnd, to);
             interrupted = true;
             operators = getPipeline();
             previousErrorCount = operators.getErrorCount();
+        }
+
+        private List<MissingInput> readInput() {
+            return input.read(from, to, (rows, port) -> batches.add(new PortBatch(port, rows)));
+        }
+
+        /** Frees large input until {@link #restoreInput}. Tentative input is retained, because it can change meanwhile. */
+        void releaseInput() {
+            if (isCommitted && PortBatch.estimateTotalBytes(batches) > MAX_RETAINED_INPUT_BYTES) {
+                batches.clear();
+                isInputReleased = true;
+            }
+        }
+
+        /** Reads released input again. It must run on the event loop. */
+        void restoreInput() {
+            if (isInputReleased) {
+                isInputReleased = false;
+                readInput();
+            }
         }
 
         Lane getLane() {

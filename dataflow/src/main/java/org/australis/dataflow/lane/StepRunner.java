@@ -159,18 +159,26 @@ final class StepRunner {
             }
             idleListener.run();
         };
+        Consumer<RuntimeException> failureHandler = error -> finisher.accept(() -> {
+            throw error;
+        });
         if (run.isAbandoned) {
             slot.release();
             workerRuns.remove(run);
             idleListener.run();
             return;
         }
+        try {
+            run.step.restoreInput();
+        } catch (RuntimeException exception) {
+            slot.release();
+            failureHandler.accept(exception);
+            return;
+        }
         Futures.addCallbacks(
                 slot.runOnWorker(() -> computeStep(run.step, allowsLargeOutput)),
                 value -> finisher.accept(() -> value),
-                error -> finisher.accept(() -> {
-                    throw error;
-                }));
+                failureHandler::accept);
     }
 
     private Result computeStep(Lane.Step step, boolean allowsLargeOutput) {
@@ -183,6 +191,7 @@ final class StepRunner {
         try {
             Result result = outcome.get();
             if (run.step.needsLargeOutput()) {
+                run.step.releaseInput();
                 workerRuns.add(run);
                 resources.largeOutputSlots().acquire(run.startNanos, slot -> startWorker(run, slot, true));
                 return;

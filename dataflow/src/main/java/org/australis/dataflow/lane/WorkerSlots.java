@@ -21,7 +21,7 @@ public final class WorkerSlots {
         LIVE(2, LIVE_SLICE_NANOS),
         /** These threads get less CPU time, so their steps take longer without being more expensive. */
         BACKGROUND(2, 20 * LIVE_SLICE_NANOS),
-        /** The output of such a step can fill a fragment's memory quota, so they never overlap. */
+        /** The output or the copies of such a step can fill a fragment's memory quota, so they never overlap. */
         LARGE_OUTPUT(1, Timestamps.END);
 
         private final int slotCount;
