@@ -110,7 +110,7 @@ final class StageInputs implements FragmentInput {
         allChannels.forEach(channel -> channel.getReceiver().close());
         channels.clear();
         progress.clearChannels();
-        lookbacksByScanReceiver.keySet().clear();
+        lookbacksByScanReceiver.clear();
         versionChannels.clear();
         streams = newStreams;
         createChannels();

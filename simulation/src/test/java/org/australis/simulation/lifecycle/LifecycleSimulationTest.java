@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the seeds of {@code australis soak --lifecycle}. {@code -DsoakSeeds=A,B} selects others. */
 class LifecycleSimulationTest {
@@ -14,6 +16,12 @@ class LifecycleSimulationTest {
         return seeds == null
                 ? LongStream.rangeClosed(1, 8)
                 : Stream.of(seeds.split(",")).mapToLong(Long::parseLong);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N504", withExceptions = AssertionError.class)
+    void endedQueryWhoseOutputIsDamagedTwiceHasNoGap() {
+        recordsFollowFromTheAcknowledgedRowsAndTheReplies(7510262);
     }
 
     @ParameterizedTest(name = "seed {0}")
