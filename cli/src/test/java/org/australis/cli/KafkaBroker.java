@@ -13,6 +13,7 @@ import java.util.Properties;
 import kafka.Kafka;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -113,7 +114,10 @@ transaction.state.log.min.isr=1
     void createTopic(NewTopic topic) throws Exception {
         try (Admin admin = createAdmin()) {
             admin.createTopics(List.of(topic)).all().get();
-            while (!admin.listTopics().names().get().contains(topic.name())) {
+            while (!admin.listTopics(new ListTopicsOptions().listInternal(true))
+                    .names()
+                    .get()
+                    .contains(topic.name())) {
                 Thread.sleep(20);
             }
         }

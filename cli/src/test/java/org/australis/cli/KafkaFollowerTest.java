@@ -21,6 +21,8 @@ class KafkaFollowerTest extends SingleNodeFixture {
                 CommandProcess follower = broker.startSecondBroker();
                 KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
             broker.createTopic(new NewTopic("followed", Map.of(0, List.of(1, 2))));
+            // Kafka could otherwise place the only copy of the offsets on the broker that is killed.
+            broker.createTopic(new NewTopic("__consumer_offsets", Map.of(0, List.of(1))));
             // The tombstone opens the producer's connection.
             producer.send(new ProducerRecord<>("followed", null)).get();
             try (CommandProcess agent = startCommand(

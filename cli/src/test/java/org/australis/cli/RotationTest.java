@@ -7,6 +7,7 @@ import static org.australis.cli.SpooledRowsTest.startFollowing;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,18 @@ class RotationTest extends SingleNodeFixture {
         appendText(file, formatTime(12) + ",1,120\n");
         try (CommandProcess _ = startFollowing("truncated", file)) {
             assertThat(readRecordUntil("truncated", 10)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,90");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N521", withExceptions = AssertionError.class)
+    void resumeWithoutADeletedFileReadsItsRotatedSuccessor() throws Exception {
+        Path file = createUnreadRow("succeeded");
+        Files.writeString(Path.of(file + ".1"), formatRows("6,1,60"));
+        Files.move(writeFile("7,1,70", "9,1,90"), file, StandardCopyOption.REPLACE_EXISTING);
+
+        try (CommandProcess _ = startFollowing("succeeded", file, "--resume")) {
+            assertThat(readRecordUntil("succeeded", 8)).isEqualTo("1,11,10 1,11,30 1,11,60 1,11,70");
         }
     }
 
