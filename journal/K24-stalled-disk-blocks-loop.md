@@ -9,7 +9,9 @@ Status: open
 **Cause.** `Storage.File.append` and `read` are synchronous, so the only alternatives to waiting are an error and unbounded
 memory.
 
-**Fix.** None was tried. Throwing at a full queue would fail queries on a disk that is merely slow. A fix needs back pressure in
+**Failed attempt.** Without the wait for capacity the test passes, but nothing then bounds the write buffer, and `WriteBehindStorageTest.anAppendBlocksWhileTheQueueIsFull` fails.
+
+**Other options.** Throwing at a full queue would fail queries on a disk that is merely slow. A fix needs back pressure in
 every writer, and prefetches in recovery, warm-up and spool reads.
 Treating a writer without progress as a failing one was designed, and not built. A short timeout would restart the stages of a backfill on a slow disk again and again,
 a long one leaves the pause, and neither helps a read or an append that the writer has already begun.

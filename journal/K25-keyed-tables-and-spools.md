@@ -14,4 +14,7 @@ stable lane then lacks the evicted input until the correction.
 does not exist yet, and the docs promise it every version. So it needs a `retention` for keyed tables, which is a new feature, with a snapshot of the current versions that all
 members agree on and that new members copy.
 
+**Failed attempt.** With the default retention on keyed tables, the disk use fell by over half. But a temporal join that was created afterwards was replaced
+more than ten times in 30 s.
+
 **Test.** `VersionedTableDiskTest`, of which `versionsThatEndedBeforeTheDefaultRetentionAreTrimmed` is expected to fail.
