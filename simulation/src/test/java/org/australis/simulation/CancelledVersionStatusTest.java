@@ -5,13 +5,11 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CancelledVersionStatusTest {
     private static final String SELECT = "SELECT amount FROM readings";
 
     @Test
-    @ExpectedToFail(value = "N505", withExceptions = AssertionError.class)
     void liveFrontierIgnoresACancelledVersion() {
         QuotaFixture fixture = new QuotaFixture();
         ScriptedCluster script = fixture.script;

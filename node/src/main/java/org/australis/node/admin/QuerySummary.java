@@ -60,7 +60,8 @@ final class QuerySummary {
     private static List<Output> listDueOutputs(
             List<QueryEntry> versions, List<FragmentStatus> fragments, long stableFrontier) {
         List<Output> outputs = versions.stream()
-                .filter(version -> version.span().to() > stableFrontier
+                .filter(version -> version.span().to()
+                                > Math.max(stableFrontier, version.span().from())
                         || version.id() == versions.getLast().id())
                 .map(version -> findOutput(version, fragments))
                 .toList();
