@@ -58,13 +58,15 @@ public final class RecordRecomputer implements LostRecordHandler {
         tryCommit(repair, draft -> VersionEntries.deleteVersion(draft.getSnapshot(), repair, draft::deleteEntry));
     }
 
-    /** Returns whether {@code entry} is a recomputation that had finished, and whose result overlaps {@code lostSpan}. */
+    /**
+     * Returns whether {@code entry} is a recomputation that had finished, and whose result overlaps {@code lostSpan}. One that ends at
+     * {@code Timestamps.END} counts as finished, because {@link VersionCleaner} never gives it a {@link RecordEndEntry}.
+     */
     private static boolean isLostRepair(CatalogSnapshot snapshot, QueryEntry entry, Span lostSpan) {
         RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, entry);
         return entry.isRepair()
                 && !entry.continuesFailedVersion()
-                && recordEnd != null
-                && !recordEnd.endsAtFailure()
+                && (recordEnd == null ? entry.span().to() == Timestamps.END : !recordEnd.endsAtFailure())
                 && lostSpan.from() < entry.span().to()
                 && lostSpan.to() > entry.span().from();
     }
