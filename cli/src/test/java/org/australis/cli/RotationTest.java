@@ -98,7 +98,6 @@ class RotationTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N521", withExceptions = AssertionError.class)
     void resumeWithoutADeletedFileReadsItsRotatedSuccessor() throws Exception {
         Path file = createUnreadRow("succeeded");
         Files.writeString(Path.of(file + ".1"), formatRows("6,1,60"));
@@ -167,6 +166,58 @@ class RotationTest extends SingleNodeFixture {
         Files.writeString(file, formatRows("1,1,10", "3,1,30"));
         startFollowing("edited", file).close();
         assertThat(closeAndReadRecord("edited")).isEqualTo("1,11,10 1,11,30");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reselected", "touched", "dated", "partial"})
+    void aRestartReadsBothRotatedFiles(String table) throws Exception {
+        Path file = createUnreadRow(table);
+        Path oldFile = Files.move(file, Path.of(file + ".2"));
+        Files.writeString(
+                Path.of(table.equals("dated") ? file.toString().replace(".csv", "-20270102.csv") : file + ".1"),
+                formatRows("6,1,60"));
+        Files.writeString(file, formatRows("7,1,70", "9,1,90"));
+        if (table.equals("touched")) {
+            Files.setLastModifiedTime(oldFile, FileTime.fromMillis(System.currentTimeMillis() + 1));
+        } else if (table.equals("partial")) {
+            Files.writeString(
+                    Path.of(file + ".3"), formatRows("1,1,10", "3,1,3").strip());
+        }
+        String[] options = table.equals("reselected") ? new String[] {"--stream=1"} : new String[0];
+        try (CommandProcess _ = startFollowing(table, file, options)) {
+            assertThat(readRecordUntil(table, 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60 1,11,70");
+        }
+    }
+
+    @Test
+    void aRotatedFileWithABadFirstRowIsRead() throws Exception {
+        createTable("early", 1);
+        Path file = writeFile("1,1,x");
+        runCommand("ingest", "early", file, "--follow").assertFailure("line 2");
+        appendText(Files.move(file, Path.of(file + ".1")), formatTime(5) + ",1,50\n");
+        Files.writeString(file, formatRows("7,1,70", "9,1,90"));
+        try (CommandProcess _ = startFollowing("early", file, "--on-error=skip")) {
+            assertThat(readRecordUntil("early", 8)).isEqualTo("1,11,50 1,11,70");
+        }
+    }
+
+    @Test
+    void theUnterminatedLastLineOfARotatedFileIsReported() throws Exception {
+        Path file = createUnreadRow("unterminated");
+        appendText(Files.move(file, Path.of(file + ".1")), formatTime(6) + ",1,6");
+        Files.writeString(file, formatRows("7,1,x"));
+        runCommand("ingest", "unterminated", file, "--follow").assertFailure("line 5");
+    }
+
+    @Test
+    void anEmptyCurrentFileDoesNotHideARotatedSuccessor() throws Exception {
+        Path file = createUnreadRow("hidden");
+        Files.move(file, Path.of(file + ".2"));
+        Files.writeString(Path.of(file + ".1"), formatRows("6,1,60", "9,1,90"));
+        Files.createFile(file);
+        try (CommandProcess _ = startFollowing("hidden", file)) {
+            assertThat(readRecordUntil("hidden", 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60");
+        }
     }
 
     private static void assertRestartFails(String table, Path file) throws Exception {

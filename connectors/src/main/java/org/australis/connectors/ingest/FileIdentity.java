@@ -44,6 +44,20 @@ public record FileIdentity(String directory, long inode, String creationTime, St
         return later != null && later.inode == inode && later.head.startsWith(head);
     }
 
+    /** Returns whether {@code later} has this inode and, if the file system stores one, this creation time. */
+    boolean isSameFile(FileIdentity later) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(Path.of(later.directory), BasicFileAttributes.class);
+        return later.inode == inode
+                && (later.creationTime.equals(creationTime)
+                        || attributes.creationTime().equals(attributes.lastModifiedTime()));
+    }
+
+    /** Returns whether {@code head} is not empty and {@code copy} begins with it. */
+    boolean matchesHead(Path copy) throws IOException {
+        return !head.isEmpty()
+                && FilePrefix.fromBytes(HexFormat.of().parseHex(head)).matchesFile(copy);
+    }
+
     /** Searches the file's directory. The creation time excludes another file that has reused the inode. */
     @Nullable
     Path findRenamedFile() throws IOException {

@@ -3,34 +3,35 @@ package org.australis.connectors.ingest;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.UUID;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /** The digest of the first {@code byteCount} bytes of a file. If they include a row, it identifies a copy of the file. */
 record FilePrefix(int byteCount, String digest) {
     private static final int MAX_BYTE_COUNT = 4 << 20;
 
-    static FilePrefix readPrefix(Path path) throws IOException {
-        try (InputStream stream = Files.newInputStream(path)) {
-            return readPrefix(stream, MAX_BYTE_COUNT);
+    /** Returns null if {@code path} does not exist or cannot be decompressed. */
+    static @Nullable FilePrefix readPrefix(Path path) throws IOException {
+        return readPrefix(path, MAX_BYTE_COUNT);
+    }
+
+    boolean matchesFile(Path path) throws IOException {
+        return equals(readPrefix(path, byteCount));
+    }
+
+    private static @Nullable FilePrefix readPrefix(Path path, int maxByteCount) throws IOException {
+        try (InputStream stream = RotatedFiles.openFile(path)) {
+            return fromBytes(stream.readNBytes(maxByteCount));
+        } catch (NoSuchFileException | AccessDeniedException | EOFException | ZipException _) {
+            return null;
         }
     }
 
-    boolean matchesFile(Path path, boolean isCompressed) throws IOException {
-        try (InputStream file = Files.newInputStream(path);
-                InputStream stream = isCompressed ? new GZIPInputStream(file) : file) {
-            return equals(readPrefix(stream, byteCount));
-        } catch (NoSuchFileException | EOFException | ZipException _) {
-            return false;
-        }
-    }
-
-    private static FilePrefix readPrefix(InputStream stream, int maxByteCount) throws IOException {
-        byte[] bytes = stream.readNBytes(maxByteCount);
+    static FilePrefix fromBytes(byte[] bytes) {
         return new FilePrefix(bytes.length, UUID.nameUUIDFromBytes(bytes).toString());
     }
 }

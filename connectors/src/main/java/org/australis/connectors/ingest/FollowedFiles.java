@@ -6,12 +6,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.ReplacedFileException;
@@ -28,8 +28,8 @@ final class FollowedFiles {
     /**
      * An unfinished file.
      *
-     * @param orderMillis a time at which it had the path
-     * @param prefix null until a row has been read
+     * @param orderMillis a time at which it had the path, or its modification time if no run has seen it there
+     * @param prefix null until a row or bad input has been read
      * @param firstRowTime BEGINNING until a row has been read
      * @param hasFailed whether it has had bad input, so that its inode under another name may be an editor's backup
      */
@@ -47,6 +47,8 @@ final class FollowedFiles {
     private final Path path;
     private final StateFiles files;
     private final String suffixStart;
+    private final String scanSuffix;
+    private final Path directory;
     private final String initialSuffix;
     private final boolean skipsMissingFiles;
     private final Consumer<String> messages;
@@ -56,8 +58,6 @@ final class FollowedFiles {
     private @Nullable Entry openFile;
     private boolean isOpenFileRenamed;
     private boolean hasReadRow;
-    /** A time after the last write to any predecessor of the open file. */
-    private long predecessorEndMillis;
 
     /** {@code initialFile} had {@code path} at the start of the command. {@code inputKey} identifies the path and its streams. */
     FollowedFiles(
@@ -72,22 +72,58 @@ final class FollowedFiles {
         this.files = files;
         this.skipsMissingFiles = skipsMissingFiles;
         this.messages = messages;
-        suffixStart = "unfinished-" + StateFiles.computeDigest(inputKey) + "-";
+        directory = Path.of(initialFile.directory());
+        String nameSuffixStart = "unfinished-" + StateFiles.computeDigest(String.valueOf(path.getFileName())) + "-";
+        suffixStart = nameSuffixStart + StateFiles.computeDigest(inputKey) + "-";
+        scanSuffix = formatScanSuffix(suffixStart);
+        if (listUnfinishedFiles().isEmpty()) {
+            inheritEntries(nameSuffixStart);
+        }
         initialSuffix = formatSuffix(registerFile(initialFile));
+        if (readScan(scanSuffix) == null) {
+            long startMillis = initialFile.observationMillis();
+            files.writeObject(scanSuffix, new RotationScan(startMillis, "", List.of(startMillis), List.of()));
+        }
+    }
+
+    /** Copies the entries of runs with other streams or another spelling of the path. Such a run may still need its own. */
+    private void inheritEntries(String nameSuffixStart) {
+        for (String suffix : files.listSuffixes(nameSuffixStart)) {
+            for (Entry file : files.readObjects(suffix, Entry.class)) {
+                FileIdentity identity = file.identity();
+                if (!directory.equals(Path.of(identity.directory()))
+                        || listUnfinishedFiles().stream()
+                                .anyMatch(other -> other.identity().isContinuedBy(identity))) {
+                    continue;
+                }
+                RotationScan scan = readScan(formatScanSuffix(suffix.substring(0, suffixStart.length())));
+                RotationScan ownScan = readScan(scanSuffix);
+                if (scan != null && (ownScan == null || scan.startMillis() < ownScan.startMillis())) {
+                    files.writeObject(scanSuffix, scan);
+                }
+                storeEntry(file);
+            }
+        }
     }
 
     /** Opens the oldest unfinished file. Call it once the earlier runs of the input have ended. */
     Input openNextFile() {
         try {
             while (true) {
+                long startMillis = System.currentTimeMillis();
                 Path filePath = selectNextFile();
                 BasicFileAttributes attributes = Files.readAttributes(filePath, BasicFileAttributes.class);
                 FileInputStream stream = new FileInputStream(filePath.toFile());
                 if (openFile != null && filePath.equals(locateFile(openFile))) {
                     hasReadRow = false;
-                    predecessorEndMillis = System.currentTimeMillis();
+                    boolean hasSuccessor = isOpenFileRenamed && hasRotatedSuccessor(openFile);
                     boolean isCompressed = isOpenFileRenamed && RotatedFiles.isCompressed(filePath);
-                    return Input.fromOpenFile(path, isCompressed ? new GZIPInputStream(stream) : stream, attributes);
+                    return Input.fromOpenFile(
+                            path,
+                            isCompressed ? new GZIPInputStream(stream) : stream,
+                            attributes,
+                            () -> hasSuccessor
+                                    || RotatedFiles.hasOtherFileSince(directory, path, attributes, startMillis));
                 }
                 stream.close();
             }
@@ -133,13 +169,10 @@ final class FollowedFiles {
         Entry file = openFile;
         if (file != null) {
             FileIdentity currentFile = FileIdentity.readIdentity(path);
-            if (currentFile != null) {
-                registerFile(currentFile);
-            }
+            scanDirectory(currentFile);
             if (isOpenFileRenamed
                     || (currentFile != null
                             && currentFile.inode() != file.identity().inode())) {
-                registerUnseenFiles(file);
                 deleteEntry(file);
             }
         }
@@ -148,14 +181,21 @@ final class FollowedFiles {
     }
 
     /** Stores that the open file has bad input. An editor may rename the file that it corrects. */
-    void recordInputError() {
-        if (openFile != null && !isOpenFileRenamed) {
-            if (openFile.firstRowTime() == Timestamps.BEGINNING) {
-                deleteEntry(openFile);
-            } else {
-                storeEntry(openFile.withIdentity(openFile.identity(), true));
+    void recordInputError() throws IOException {
+        Entry file = openFile;
+        if (file != null && !isOpenFileRenamed) {
+            storeEntry(new Entry(file.orderMillis(), file.identity(), readPrefix(file), file.firstRowTime(), true));
+        }
+    }
+
+    private boolean hasRotatedSuccessor(Entry file) throws IOException {
+        FileIdentity currentFile = FileIdentity.readIdentity(path);
+        for (Entry other : listUnfinishedFiles()) {
+            if (!other.equals(file) && other.orderMillis() >= file.orderMillis() && !hasPath(other, currentFile)) {
+                return true;
             }
         }
+        return false;
     }
 
     private Path selectNextFile() throws IOException {
@@ -163,7 +203,7 @@ final class FollowedFiles {
         isOpenFileRenamed = false;
         missingFiles.clear();
         FileIdentity currentFile = FileIdentity.readIdentity(path);
-        Entry currentEntry = currentFile == null ? null : registerFile(currentFile);
+        Entry currentEntry = scanDirectory(currentFile);
         for (Entry file : listUnfinishedFiles()) {
             if (file.equals(currentEntry)) {
                 continue;
@@ -184,6 +224,12 @@ final class FollowedFiles {
             }
             missingFiles.add(file);
         }
+        // No row time can show that the file at the path corrects one that failed before its first row.
+        List<Entry> correctedFiles = missingFiles.stream()
+                .filter(file -> file.hasFailed() && file.firstRowTime() == Timestamps.BEGINNING)
+                .toList();
+        correctedFiles.forEach(this::deleteEntry);
+        missingFiles.removeAll(correctedFiles);
         if (currentEntry != null) {
             openFile = currentEntry.withIdentity(Objects.requireNonNull(currentFile), false);
             storeEntry(openFile);
@@ -193,70 +239,177 @@ final class FollowedFiles {
 
     private void storeFirstRow(long time) {
         hasReadRow = true;
-        predecessorEndMillis = System.currentTimeMillis();
         Entry file = Objects.requireNonNull(openFile);
         try {
-            Path filePath = file.prefix() == null ? locateFile(file) : null;
-            FilePrefix prefix = filePath == null ? file.prefix() : FilePrefix.readPrefix(filePath);
-            openFile = new Entry(file.orderMillis(), file.identity(), prefix, time, false);
+            openFile = new Entry(file.orderMillis(), file.identity(), readPrefix(file), time, false);
             storeEntry(openFile);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
     }
 
+    private @Nullable FilePrefix readPrefix(Entry file) throws IOException {
+        Path filePath = file.prefix() == null || file.firstRowTime() == Timestamps.BEGINNING ? locateFile(file) : null;
+        return filePath == null ? file.prefix() : FilePrefix.readPrefix(filePath);
+    }
+
     /** Returns whether {@code file} is {@code currentFile}, which has the path. */
     private boolean hasPath(Entry file, @Nullable FileIdentity currentFile) throws IOException {
-        return file.identity().isContinuedBy(currentFile)
-                && (file.prefix() == null || file.prefix().matchesFile(path, false));
+        return currentFile != null
+                && file.identity().isContinuedBy(currentFile)
+                && (file.prefix() == null
+                        ? file.identity().isSameFile(currentFile)
+                        : file.prefix().matchesFile(path));
     }
 
     private @Nullable Path locateFile(Entry file) throws IOException {
         return hasPath(file, FileIdentity.readIdentity(path)) ? path : findRotatedFile(file);
     }
 
-    /** Returns the new name of {@code file} in its directory, or else that of its latest copy. */
+    /** Returns the new name of {@code file} in its directory, or else that of its longest copy. */
     private @Nullable Path findRotatedFile(Entry file) throws IOException {
         Path renamedPath = file.identity().findRenamedFile();
         FilePrefix prefix = file.prefix();
-        if (prefix == null || (renamedPath != null && prefix.matchesFile(renamedPath, false))) {
+        if (renamedPath != null
+                && RotatedFiles.isSupported(renamedPath)
+                && (prefix == null || prefix.matchesFile(renamedPath))) {
             return renamedPath;
         }
         return findCopy(file);
     }
 
-    /** Returns the latest file that has a rotated name and the prefix of {@code file}. */
+    /** Returns the longest rotated file with the prefix of {@code file} or, if no run has seen it at the path, its modification time. */
     private @Nullable Path findCopy(Entry file) throws IOException {
         FilePrefix prefix = file.prefix();
+        Path longestCopy = null;
         for (Path copy : listRotatedFiles(file)) {
-            if (prefix != null && Files.isReadable(copy) && prefix.matchesFile(copy, RotatedFiles.isCompressed(copy))) {
-                return copy;
+            boolean isCopy = prefix != null
+                    ? prefix.matchesFile(copy)
+                    : RotatedFiles.isSupported(copy) && copy.toFile().lastModified() == file.orderMillis();
+            if (isCopy
+                    && (longestCopy == null
+                            || RotatedFiles.countContentBytes(copy) > RotatedFiles.countContentBytes(longestCopy))) {
+                longestCopy = copy;
             }
         }
-        return null;
+        return longestCopy;
     }
 
-    /** Registers the rotated files that were written after {@code finishedFile}, and that no run has seen at the path. */
-    private void registerUnseenFiles(Entry finishedFile) throws IOException {
-        Path finishedPath = findRotatedFile(finishedFile);
-        long modificationMillis =
-                finishedPath == null ? 0 : finishedPath.toFile().lastModified();
-        long endMillis = modificationMillis == 0 ? predecessorEndMillis : modificationMillis;
-        List<Path> unseenPaths = new ArrayList<>(listRotatedFiles(finishedFile));
-        unseenPaths.removeIf(file -> file.toFile().lastModified() <= endMillis);
-        for (Entry file : listUnfinishedFiles()) {
-            unseenPaths.remove(findRotatedFile(file));
+    /** Registers the files that have had the path since the previous scan, and returns the entry of {@code currentFile}. */
+    private @Nullable Entry scanDirectory(@Nullable FileIdentity currentFile) throws IOException {
+        long startMillis = System.currentTimeMillis();
+        Entry currentEntry = currentFile == null ? null : registerFile(currentFile);
+        RotationScan scan = readScan(scanSuffix);
+        if (scan == null
+                || (currentEntry != null
+                        && currentEntry.prefix() != null
+                        && formatSuffix(currentEntry).equals(scan.currentSuffix()))) {
+            return currentEntry;
         }
-        for (Path unseenPath : unseenPaths) {
-            FileIdentity identity = FileIdentity.readIdentity(unseenPath);
-            if (identity != null) {
-                // A compressed file is created after its last modification.
-                long orderMillis = Math.min(
-                        Instant.parse(identity.creationTime()).toEpochMilli(),
-                        unseenPath.toFile().lastModified());
-                storeEntry(new Entry(orderMillis, identity, null, Timestamps.BEGINNING, false));
+        List<FilePrefix> prefixes = Stream.concat(
+                        listUnfinishedFiles().stream()
+                                .filter(file -> file.firstRowTime() != Timestamps.BEGINNING)
+                                .flatMap(file -> Stream.ofNullable(file.prefix())),
+                        scan.prefixes().stream())
+                .distinct()
+                .limit(RotationScan.MAX_PREFIX_COUNT)
+                .toList();
+        // The open file may have been converted to a format that cannot be compared.
+        boolean mayHaveOpenFileCopy = openFile != null && locateFile(openFile) == null;
+        List<Long> modificationMillis = new ArrayList<>(List.of(scan.getCoveredMillis()));
+        for (Path file : RotatedFiles.listFiles(directory, path).reversed()) {
+            long fileMillis = file.toFile().lastModified();
+            if (!scan.coversFile(fileMillis)) {
+                if (isPrefixOf(file, path)) {
+                    // The truncation may follow, so the next scan examines this copy again.
+                    continue;
+                }
+                if (mayHaveOpenFileCopy && !RotatedFiles.isSupported(file)) {
+                    mayHaveOpenFileCopy = false;
+                } else if (!isKnownFile(file, prefixes)) {
+                    registerUnseenFile(file, fileMillis, currentFile);
+                }
+            }
+            if (!Files.exists(file)) {
+                // A concurrent rotation has outdated the listing.
+                return scanDirectory(currentFile);
+            }
+            modificationMillis.add(fileMillis);
+        }
+        Entry lastEntry = currentEntry == null ? null : moveEntryToEnd(currentEntry);
+        files.writeObject(
+                scanSuffix,
+                new RotationScan(
+                        startMillis, lastEntry == null ? "" : formatSuffix(lastEntry), modificationMillis, prefixes));
+        return lastEntry;
+    }
+
+    /** Returns whether {@code rotatedPath} has one of {@code prefixes}, or is an unfinished file or its partial copy. */
+    private boolean isKnownFile(Path rotatedPath, List<FilePrefix> prefixes) throws IOException {
+        for (FilePrefix prefix : prefixes) {
+            if (prefix.matchesFile(rotatedPath)) {
+                return true;
             }
         }
+        for (Entry file : listUnfinishedFiles()) {
+            Path filePath = findRotatedFile(file);
+            if (filePath != null && (filePath.equals(rotatedPath) || isPrefixOf(rotatedPath, filePath))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isPrefixOf(Path copy, Path original) throws IOException {
+        FilePrefix prefix = FilePrefix.readPrefix(copy);
+        return prefix != null && prefix.matchesFile(original);
+    }
+
+    /** The new entry replaces that of a file which was copied to {@code rotatedPath} and truncated before a row of it was read. */
+    private void registerUnseenFile(Path rotatedPath, long fileMillis, @Nullable FileIdentity currentFile)
+            throws IOException {
+        FileIdentity identity = FileIdentity.readIdentity(rotatedPath);
+        if (identity == null) {
+            return;
+        }
+        List<Entry> earlierFiles = listUnfinishedFiles();
+        storeEntry(new Entry(fileMillis, identity, null, Timestamps.BEGINNING, false));
+        for (Entry file : earlierFiles) {
+            if (file.prefix() == null
+                    && currentFile != null
+                    && file.identity().isSameFile(currentFile)
+                    && !hasPath(file, currentFile)
+                    && file.identity().matchesHead(rotatedPath)) {
+                deleteEntry(file);
+            }
+        }
+    }
+
+    /** A predecessor of {@code file} may have been modified after {@code file} got the path. */
+    private Entry moveEntryToEnd(Entry file) {
+        List<Entry> entries = listUnfinishedFiles();
+        if (entries.isEmpty() || entries.getLast().equals(file)) {
+            return file;
+        }
+        Entry movedFile = new Entry(
+                entries.getLast().orderMillis() + 1,
+                file.identity(),
+                file.prefix(),
+                file.firstRowTime(),
+                file.hasFailed());
+        storeEntry(movedFile);
+        deleteEntry(file);
+        return movedFile;
+    }
+
+    private @Nullable RotationScan readScan(String suffix) {
+        return files.readObjects(suffix, RotationScan.class).stream()
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static String formatScanSuffix(String entrySuffixStart) {
+        return "scan-" + StateFiles.computeDigest(entrySuffixStart) + ".v1.json";
     }
 
     private List<Path> listRotatedFiles(Entry file) throws IOException {

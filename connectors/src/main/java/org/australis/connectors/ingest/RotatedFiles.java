@@ -1,16 +1,24 @@
 package org.australis.connectors.ingest;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
-/** The names that a rotation gives to the file {@code NAME}, such as {@code NAME.1} or {@code NAME-20270108.gz}. */
+/** The names that a rotation gives to the file {@code NAME}, such as {@code NAME.1}, {@code NAME-20270108.gz} or {@code STEM-20270108.EXTENSION}. */
 final class RotatedFiles {
     private static final String GZIP_SUFFIX = ".gz";
+    private static final Pattern COMPRESSION_SUFFIX = Pattern.compile("\\.(gz|xz|bz2|zst|lz4|lzma|zip|Z)$");
 
     private RotatedFiles() {}
 
@@ -19,8 +27,7 @@ final class RotatedFiles {
         if (!Files.isReadable(directory)) {
             return List.of();
         }
-        Pattern pattern = Pattern.compile(
-                Pattern.quote(String.valueOf(path.getFileName())) + "([-._][-._\\d]*\\d(\\.gz)?|\\.gz)");
+        Pattern pattern = createNamePattern(String.valueOf(path.getFileName()));
         try (Stream<Path> files = Files.list(directory)) {
             return files.filter(file ->
                             pattern.matcher(String.valueOf(file.getFileName())).matches())
@@ -37,13 +44,58 @@ final class RotatedFiles {
         return file.toString().endsWith(GZIP_SUFFIX);
     }
 
+    /** Returns false for a compression format other than gzip. */
+    static boolean isSupported(Path file) {
+        return isCompressed(file)
+                || !COMPRESSION_SUFFIX.matcher(file.toString()).find();
+    }
+
+    static InputStream openFile(Path file) throws IOException {
+        InputStream stream = Files.newInputStream(file);
+        try {
+            return isCompressed(file) ? new GZIPInputStream(stream) : stream;
+        } catch (IOException exception) {
+            stream.close();
+            throw exception;
+        }
+    }
+
+    static long countContentBytes(Path file) throws IOException {
+        try (InputStream stream = openFile(file)) {
+            return stream.transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    /** Returns whether a rotated file other than that of {@code openAttributes} was modified after {@code startMillis}. */
+    static boolean hasOtherFileSince(Path directory, Path path, BasicFileAttributes openAttributes, long startMillis) {
+        try {
+            for (Path file : listFiles(directory, path)) {
+                BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+                if (attributes.lastModifiedTime().toMillis() > startMillis
+                        && !Objects.equals(attributes.fileKey(), openAttributes.fileKey())) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Only a date may precede the extension, since {@code beam-2.csv} is no rotation of {@code beam.csv}. */
+    private static Pattern createNamePattern(String name) {
+        int extensionIndex = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
+        String datedName = Pattern.quote(name.substring(0, extensionIndex))
+                + "[-._]20\\d\\d([-._]?\\d\\d){2}[-._:T\\d]*" + Pattern.quote(name.substring(extensionIndex));
+        return Pattern.compile("(%1$s[-._][-._:T\\d]*\\d|%2$s)(%3$s)?|%1$s%3$s"
+                .formatted(Pattern.quote(name), datedName, COMPRESSION_SUFFIX.pattern()));
+    }
+
     /** The source of a compression is deleted once {@code file} is complete. */
     private static boolean isBeingCompressed(Path file, Path path) {
-        if (!isCompressed(file)) {
-            return false;
-        }
-        String name = file.toString();
-        Path source = Path.of(name.substring(0, name.length() - GZIP_SUFFIX.length()));
-        return !source.endsWith(path.getFileName()) && Files.exists(source);
+        Path source = Path.of(COMPRESSION_SUFFIX.matcher(file.toString()).replaceFirst(""));
+        return !source.equals(file) && !source.endsWith(path.getFileName()) && Files.exists(source);
     }
 }

@@ -13,10 +13,11 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reads a file that another process appends to. It fails if the file is truncated or replaced. For a named pipe, one read
- * returns -1 after the bytes of each writer.
+ * returns -1 after the bytes of each writer, as it does after the unterminated last line of a rotated file.
  */
 final class GrowingFileStream extends FilterInputStream {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -24,6 +25,7 @@ final class GrowingFileStream extends FilterInputStream {
 
     private final Path path;
     private final BasicFileAttributes initialAttributes;
+    private final BooleanSupplier hasRotatedSuccessor;
     private long position;
     private long writerEndPosition;
     /** The last bytes that were read. A file that is rewritten to at least its former size differs only in content. */
@@ -31,12 +33,14 @@ final class GrowingFileStream extends FilterInputStream {
 
     /** {@code stream} reads {@code path}. */
     GrowingFileStream(Path path, InputStream stream) throws IOException {
-        this(path, stream, Files.readAttributes(path, BasicFileAttributes.class));
+        this(path, stream, Files.readAttributes(path, BasicFileAttributes.class), () -> false);
     }
 
     /** {@code stream} reads the file of {@code initialAttributes}, which {@code path} names or has named. */
-    GrowingFileStream(Path path, InputStream stream, BasicFileAttributes initialAttributes) {
+    GrowingFileStream(
+            Path path, InputStream stream, BasicFileAttributes initialAttributes, BooleanSupplier hasRotatedSuccessor) {
         super(stream);
+        this.hasRotatedSuccessor = hasRotatedSuccessor;
         this.path = path;
         this.initialAttributes = initialAttributes;
     }
@@ -47,14 +51,15 @@ final class GrowingFileStream extends FilterInputStream {
             // The check precedes the read, so that the old file is read to its end.
             boolean isReplaced = isReplaced();
             int count = in.read(buffer, offset, length);
-            if ((count < 0 && isReplaced) || isTruncated()) {
+            boolean hasEnded = count < 0 && isReplaced;
+            if ((hasEnded && !hasUnterminatedLine()) || isTruncated()) {
                 throw new ReplacedFileException(path, position);
             }
             if (count >= 0) {
                 appendTail(buffer, offset, count);
                 return count;
             }
-            if (!initialAttributes.isRegularFile() && position > writerEndPosition) {
+            if (hasEnded || (!initialAttributes.isRegularFile() && position > writerEndPosition)) {
                 writerEndPosition = position;
                 return -1;
             }
@@ -66,14 +71,18 @@ final class GrowingFileStream extends FilterInputStream {
         }
     }
 
+    private boolean hasUnterminatedLine() {
+        return position > writerEndPosition && tail[tail.length - 1] != '\n' && tail[tail.length - 1] != '\r';
+    }
+
     /** After a rotation, the writer appends to the old file until it reopens the path, so an empty successor does not count. */
     private boolean isReplaced() throws IOException {
         try {
             BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
             return !Objects.equals(attributes.fileKey(), initialAttributes.fileKey())
-                    && (attributes.size() > 0 || !attributes.isRegularFile());
+                    && (attributes.size() > 0 || !attributes.isRegularFile() || hasRotatedSuccessor.getAsBoolean());
         } catch (NoSuchFileException _) {
-            return false;
+            return hasRotatedSuccessor.getAsBoolean();
         }
     }
 

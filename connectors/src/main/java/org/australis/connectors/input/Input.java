@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.function.BooleanSupplier;
 import org.australis.core.AustralisException;
 
 /**
@@ -60,11 +61,14 @@ public record Input(String name, String filename, Content content, Framing frami
     }
 
     /** Like {@link #fromGrowingFile}, for an open regular file that may have been renamed or copied since it had {@code path}. */
-    public static Input fromOpenFile(Path path, InputStream stream, BasicFileAttributes attributes) {
+    public static Input fromOpenFile(
+            Path path, InputStream stream, BasicFileAttributes attributes, BooleanSupplier hasRotatedSuccessor) {
         return new Input(
                 path.toString(),
                 path.getFileName().toString(),
-                (input, context) -> context.readText(input, new GrowingFileStream(path, stream, attributes)));
+                (input, context) ->
+                        context.readText(input, new GrowingFileStream(path, stream, attributes, hasRotatedSuccessor)),
+                Framing.FOLLOWED_PIPE);
     }
 
     public static Input fromStandardInput(InputStream stream) {
