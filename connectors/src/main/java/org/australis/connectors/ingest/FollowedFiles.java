@@ -79,7 +79,7 @@ final class FollowedFiles {
         if (listUnfinishedFiles().isEmpty()) {
             inheritEntries(nameSuffixStart);
         }
-        initialSuffix = formatSuffix(registerFile(initialFile));
+        initialSuffix = formatSuffix(registerInitialFile(initialFile));
         if (readScan(scanSuffix) == null) {
             long startMillis = initialFile.observationMillis();
             files.writeObject(scanSuffix, new RotationScan(startMillis, "", List.of(startMillis), List.of()));
@@ -414,6 +414,19 @@ final class FollowedFiles {
 
     private List<Path> listRotatedFiles(Entry file) throws IOException {
         return RotatedFiles.listFiles(Path.of(file.identity().directory()), path);
+    }
+
+    /** If {@code initialFile} has lost the path, the prefix of its entry does not match the file at the path. */
+    private Entry registerInitialFile(FileIdentity initialFile) throws IOException {
+        if (!initialFile.isContinuedBy(FileIdentity.readIdentity(path))) {
+            for (Entry file : listUnfinishedFiles()) {
+                Path rotatedPath = file.identity().isContinuedBy(initialFile) ? findRotatedFile(file) : null;
+                if (rotatedPath != null && initialFile.matchesHead(rotatedPath)) {
+                    return file;
+                }
+            }
+        }
+        return registerFile(initialFile);
     }
 
     private Entry registerFile(FileIdentity currentFile) throws IOException {
