@@ -16,3 +16,13 @@ Status: open
   Lanes seldom skipped, and none was discarded for its cost.
 - **Attempts.** See N230. Not tried: revising expired changes ahead of the stable lane, which would make such rows less late, but not timely.
 - **Test.** `OverloadLatenessTest.liveOutputMeetsItsBoundDuringACorrection`, which is expected to fail.
+
+## Cost of the fixes since cc10a336
+
+Alternating runs of the command above with `--seed 940117`, on 32 idle virtual cores. The third run of 5f09ed5e was ended after 540 s without a result;
+its CPUs had waited 3,819 s for the host, against 4 to 89 s in the other runs.
+
+| | Late rows | Inexact rows | Worst, s | Correction, s | WAN, GB | CPU, s |
+|---|---|---|---|---|---|---|
+| cc10a336 | 39,951; 4,159; 6,663 | 50; 77; 46 | 24; 19; 19 | 25; 20; 20 | 7.5; 7.1; 7.0 | 3,896; 3,456; 3,557 |
+| 5f09ed5e | 14,400; 42,386 | 0; 170 | 27; 43 | 29; 45 | 8.0; 9.4 | 3,981; 4,414 |
