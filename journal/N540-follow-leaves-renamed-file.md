@@ -7,4 +7,4 @@ Status: open
 - **Cause.** `RotatedFiles.hasOtherFileSince`, which that fix added, takes any newly written rotated file for a successor.
 - **Also found.** After a rename and `xz` without a new file, the restart is refused, also after the documented decompression.
 - **Fix.** None was tried. The fix of N521 stays, since it removes nine other losses.
-- **Test.** None.
+- **Test.** `RotatedFilesTest.compressedCopyOfAnOlderFileIsNoSuccessor` is expected to fail. It shows the cause of the loss only.
