@@ -220,6 +220,71 @@ class RotationTest extends SingleNodeFixture {
         }
     }
 
+    @Test
+    void aNewCopyOfAFileFromBeforeTheFirstRunIsNotRead() throws Exception {
+        createTable("archived", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        Path oldFile = Files.writeString(Path.of(file + ".1"), formatRows("0,1,5"));
+        startFollowing("archived", file).close();
+        appendText(file, formatTime(5) + ",1,50\n");
+        compressFile(oldFile, Path.of(file + ".2.gz"));
+        Files.move(file, oldFile);
+        assertSuccessorFollowsOldRows("archived", file);
+    }
+
+    @Test
+    void aFileOlderThanAWriteAtThePathIsNotRead() throws Exception {
+        createTable("unrelated", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startFollowing("unrelated", file)) {
+            Files.writeString(Path.of(file + ".4711"), formatRows("6,1,66"));
+            appendText(file, formatTime(5) + ",1,50\n");
+            readRecordUntil("unrelated", 4);
+            appendText(file, formatTime(7) + ",1,70\n");
+            readRecordUntil("unrelated", 6);
+            Files.move(file, Path.of(file + ".1"));
+            Files.writeString(file, formatRows("9,1,90"));
+            assertThat(agent.waitForExit()).isOne();
+        }
+        try (CommandProcess agent = startFollowing("unrelated", file)) {
+            assertThat(agent.waitForOutput("4711 first|rows read 1").group()).isEqualTo("rows read 1");
+            assertThat(readRecordUntil("unrelated", 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,70");
+        }
+    }
+
+    @Test
+    void aSuccessorThatIsCompressedBeforeItsFirstRowIsReadIsFound() throws Exception {
+        createTable("unopened", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startFollowing("unopened", file)) {
+            Files.move(file, Path.of(file + ".2"));
+            Files.writeString(file, formatRows("5,1,50"));
+            assertThat(agent.waitForExit()).isOne();
+        }
+        compressFile(file, Path.of(file + ".1.gz"));
+        assertSuccessorFollowsOldRows("unopened", file);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N427", withExceptions = AssertionError.class)
+    void aFileThatNoAgentHasSeenIsReadUnderAnUnrecognizedName() throws Exception {
+        Path file = createUnreadRow("infixed");
+        Files.move(file, Path.of(file.toString().replace(".csv", ".2.csv")));
+        Files.writeString(Path.of(file.toString().replace(".csv", ".1.csv")), formatRows("6,1,60"));
+        Files.writeString(file, formatRows("9,1,90"));
+        try (CommandProcess _ = startFollowing("infixed", file)) {
+            assertThat(readRecordUntil("infixed", 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60");
+        }
+    }
+
+    /** Like {@code gzip -c source > target; rm source}, which does not preserve the modification time. */
+    private static void compressFile(Path source, Path target) throws Exception {
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(target))) {
+            Files.copy(source, output);
+        }
+        Files.delete(source);
+    }
+
     private static void assertRestartFails(String table, Path file) throws Exception {
         try (CommandProcess agent = startCommand("ingest", table, file, "--follow")) {
             assertThat(agent.waitForOutput("may have unread rows|rows read 2").group())

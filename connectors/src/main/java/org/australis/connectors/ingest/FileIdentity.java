@@ -52,6 +52,11 @@ public record FileIdentity(String directory, long inode, String creationTime, St
                         || attributes.creationTime().equals(attributes.lastModifiedTime()));
     }
 
+    /** Returns whether the heads differ in a byte that both have. */
+    boolean divergesFrom(FileIdentity other) {
+        return !head.startsWith(other.head) && !other.head.startsWith(head);
+    }
+
     /** Returns whether {@code head} is not empty and {@code copy} begins with it. */
     boolean matchesHead(Path copy) throws IOException {
         return !head.isEmpty()

@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,23 @@ record FilePrefix(int byteCount, String digest) {
     /** Returns null if {@code path} does not exist or cannot be decompressed. */
     static @Nullable FilePrefix readPrefix(Path path) throws IOException {
         return readPrefix(path, MAX_BYTE_COUNT);
+    }
+
+    /** Like {@link #readPrefix(Path)}, but accepts a gzip file that is still being written. */
+    static @Nullable FilePrefix readAvailablePrefix(Path path) throws IOException {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        try (InputStream stream = RotatedFiles.openFile(path)) {
+            byte[] buffer = new byte[8192];
+            int count;
+            while ((count = stream.read(buffer, 0, Math.min(buffer.length, MAX_BYTE_COUNT - content.size()))) > 0) {
+                content.write(buffer, 0, count);
+            }
+        } catch (EOFException _) {
+            // The content ends where the compressor has stopped.
+        } catch (NoSuchFileException | AccessDeniedException | ZipException _) {
+            return null;
+        }
+        return fromBytes(content.toByteArray());
     }
 
     boolean matchesFile(Path path) throws IOException {

@@ -81,8 +81,10 @@ final class FollowedFiles {
         }
         initialSuffix = formatSuffix(registerInitialFile(initialFile));
         if (readScan(scanSuffix) == null) {
-            long startMillis = initialFile.observationMillis();
-            files.writeObject(scanSuffix, new RotationScan(startMillis, "", List.of(startMillis), List.of()));
+            files.writeObject(
+                    scanSuffix,
+                    RotationScan.createInitial(
+                            initialFile.observationMillis(), RotatedFiles.listFiles(directory, path)));
         }
     }
 
@@ -118,12 +120,14 @@ final class FollowedFiles {
                     hasReadRow = false;
                     boolean hasSuccessor = isOpenFileRenamed && hasRotatedSuccessor(openFile);
                     boolean isCompressed = isOpenFileRenamed && RotatedFiles.isCompressed(filePath);
+                    SuccessorDetector detector =
+                            new SuccessorDetector(directory, path, attributes, this::readScanWithPrefixes);
                     return Input.fromOpenFile(
                             path,
                             isCompressed ? new GZIPInputStream(stream) : stream,
                             attributes,
-                            () -> hasSuccessor
-                                    || RotatedFiles.hasOtherFileSince(directory, path, attributes, startMillis));
+                            pathMillis ->
+                                    hasSuccessor || detector.hasSuccessorSince(Math.max(startMillis, pathMillis)));
                 }
                 stream.close();
             }
@@ -148,7 +152,7 @@ final class FollowedFiles {
             if (!skipsMissingFiles) {
                 throw new AustralisException(
                         AustralisException.Code.NOT_FOUND,
-                        cause + ". Return it as " + path
+                        cause + ". Return it uncompressed as " + path
                                 + ".NUMBER, or ingest it separately. --resume continues without it");
             }
             messages.accept(cause + "; continuing without it");
@@ -164,15 +168,12 @@ final class FollowedFiles {
         return isOpenFileRenamed;
     }
 
-    /** Stores that the open file was replaced. It has then been read to its end, unless it was truncated. */
-    void recordReplacement() throws IOException {
+    /** Stores that the open file was replaced. */
+    void recordReplacement(ReplacedFileException replacement) throws IOException {
         Entry file = openFile;
         if (file != null) {
-            FileIdentity currentFile = FileIdentity.readIdentity(path);
-            scanDirectory(currentFile);
-            if (isOpenFileRenamed
-                    || (currentFile != null
-                            && currentFile.inode() != file.identity().inode())) {
+            scanDirectory(FileIdentity.readIdentity(path), replacement.getMinSuccessorMillis());
+            if (isOpenFileRenamed || replacement.isReadToEnd()) {
                 deleteEntry(file);
             }
         }
@@ -192,7 +193,11 @@ final class FollowedFiles {
         FileIdentity currentFile = FileIdentity.readIdentity(path);
         for (Entry other : listUnfinishedFiles()) {
             if (!other.equals(file) && other.orderMillis() >= file.orderMillis() && !hasPath(other, currentFile)) {
-                return true;
+                Path otherPath = findRotatedFile(other);
+                // A file that was rotated while empty does not show that the producer has reopened the path.
+                if (otherPath == null || !isPrefixOf(otherPath, Objects.requireNonNullElse(locateFile(file), path))) {
+                    return true;
+                }
             }
         }
         return false;
@@ -203,7 +208,7 @@ final class FollowedFiles {
         isOpenFileRenamed = false;
         missingFiles.clear();
         FileIdentity currentFile = FileIdentity.readIdentity(path);
-        Entry currentEntry = scanDirectory(currentFile);
+        Entry currentEntry = scanDirectory(currentFile, Long.MIN_VALUE);
         for (Entry file : listUnfinishedFiles()) {
             if (file.equals(currentEntry)) {
                 continue;
@@ -278,7 +283,7 @@ final class FollowedFiles {
         return findCopy(file);
     }
 
-    /** Returns the longest rotated file with the prefix of {@code file} or, if no run has seen it at the path, its modification time. */
+    /** Returns the longest rotated file with the prefix of {@code file} or, if it has none, with its modification time or its head. */
     private @Nullable Path findCopy(Entry file) throws IOException {
         FilePrefix prefix = file.prefix();
         Path longestCopy = null;
@@ -292,11 +297,30 @@ final class FollowedFiles {
                 longestCopy = copy;
             }
         }
-        return longestCopy;
+        return longestCopy == null && prefix == null ? findCopyByHead(file) : longestCopy;
     }
 
-    /** Registers the files that have had the path since the previous scan, and returns the entry of {@code currentFile}. */
-    private @Nullable Entry scanDirectory(@Nullable FileIdentity currentFile) throws IOException {
+    /** A head that the file at the path shares may be only a header, which identifies no file. */
+    private @Nullable Path findCopyByHead(Entry file) throws IOException {
+        FileIdentity currentFile = FileIdentity.readIdentity(path);
+        if (currentFile == null || !file.identity().divergesFrom(currentFile)) {
+            return null;
+        }
+        List<Path> copies = new ArrayList<>();
+        for (Path copy : listRotatedFiles(file)) {
+            if (RotatedFiles.isSupported(copy) && file.identity().matchesHead(copy)) {
+                copies.add(copy);
+            }
+        }
+        return copies.size() == 1 ? copies.getFirst() : null;
+    }
+
+    /**
+     * Registers the files that have had the path since the previous scan, and returns the entry of {@code currentFile}. None of them was
+     * last modified before {@code minSuccessorMillis}.
+     */
+    private @Nullable Entry scanDirectory(@Nullable FileIdentity currentFile, long minSuccessorMillis)
+            throws IOException {
         long startMillis = System.currentTimeMillis();
         Entry currentEntry = currentFile == null ? null : registerFile(currentFile);
         RotationScan scan = readScan(scanSuffix);
@@ -306,51 +330,57 @@ final class FollowedFiles {
                         && formatSuffix(currentEntry).equals(scan.currentSuffix()))) {
             return currentEntry;
         }
-        List<FilePrefix> prefixes = Stream.concat(
-                        listUnfinishedFiles().stream()
-                                .filter(file -> file.firstRowTime() != Timestamps.BEGINNING)
-                                .flatMap(file -> Stream.ofNullable(file.prefix())),
-                        scan.prefixes().stream())
-                .distinct()
-                .limit(RotationScan.MAX_PREFIX_COUNT)
-                .toList();
+        scan = scan.addPrefixes(listUnfinishedPrefixes());
         // The open file may have been converted to a format that cannot be compared.
         boolean mayHaveOpenFileCopy = openFile != null && locateFile(openFile) == null;
         List<Long> modificationMillis = new ArrayList<>(List.of(scan.getCoveredMillis()));
+        List<Path> earlierFiles = new ArrayList<>();
         for (Path file : RotatedFiles.listFiles(directory, path).reversed()) {
+            Object fileKey = RotatedFiles.readFileKey(file);
             long fileMillis = file.toFile().lastModified();
-            if (!scan.coversFile(fileMillis)) {
+            if (!scan.coversFile(fileMillis) && fileMillis >= minSuccessorMillis) {
                 if (isPrefixOf(file, path)) {
                     // The truncation may follow, so the next scan examines this copy again.
                     continue;
                 }
                 if (mayHaveOpenFileCopy && !RotatedFiles.isSupported(file)) {
                     mayHaveOpenFileCopy = false;
-                } else if (!isKnownFile(file, prefixes)) {
+                } else if (!scan.isCopy(file, earlierFiles.reversed()) && !isUnfinishedFile(file)) {
                     registerUnseenFile(file, fileMillis, currentFile);
                 }
             }
-            if (!Files.exists(file)) {
+            if (!Files.exists(file) || !Objects.equals(fileKey, RotatedFiles.readFileKey(file))) {
                 // A concurrent rotation has outdated the listing.
-                return scanDirectory(currentFile);
+                return scanDirectory(currentFile, minSuccessorMillis);
             }
             modificationMillis.add(fileMillis);
+            earlierFiles.add(file);
         }
         Entry lastEntry = currentEntry == null ? null : moveEntryToEnd(currentEntry);
         files.writeObject(
                 scanSuffix,
                 new RotationScan(
-                        startMillis, lastEntry == null ? "" : formatSuffix(lastEntry), modificationMillis, prefixes));
+                        startMillis,
+                        lastEntry == null ? "" : formatSuffix(lastEntry),
+                        modificationMillis,
+                        scan.prefixes(),
+                        scan.initialContents()));
         return lastEntry;
     }
 
-    /** Returns whether {@code rotatedPath} has one of {@code prefixes}, or is an unfinished file or its partial copy. */
-    private boolean isKnownFile(Path rotatedPath, List<FilePrefix> prefixes) throws IOException {
-        for (FilePrefix prefix : prefixes) {
-            if (prefix.matchesFile(rotatedPath)) {
-                return true;
-            }
-        }
+    private Stream<FilePrefix> listUnfinishedPrefixes() {
+        return listUnfinishedFiles().stream()
+                .filter(file -> file.firstRowTime() != Timestamps.BEGINNING)
+                .flatMap(file -> Stream.ofNullable(file.prefix()));
+    }
+
+    private RotationScan readScanWithPrefixes() {
+        return Objects.requireNonNullElse(readScan(scanSuffix), RotationScan.EMPTY)
+                .addPrefixes(listUnfinishedPrefixes());
+    }
+
+    /** Returns whether {@code rotatedPath} is an unfinished file or its partial copy. */
+    private boolean isUnfinishedFile(Path rotatedPath) throws IOException {
         for (Entry file : listUnfinishedFiles()) {
             Path filePath = findRotatedFile(file);
             if (filePath != null && (filePath.equals(rotatedPath) || isPrefixOf(rotatedPath, filePath))) {

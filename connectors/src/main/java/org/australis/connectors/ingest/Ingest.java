@@ -68,7 +68,7 @@ public final class Ingest {
                 sendLazyInputs(() -> List.of(files.openNextFile()), files::verifyInput, rejections);
             } catch (ReplacedFileException exception) {
                 boolean continuesWithNextFile = files.isOpenFileRenamed();
-                files.recordReplacement();
+                files.recordReplacement(exception);
                 if (!continuesWithNextFile) {
                     throw exception;
                 }

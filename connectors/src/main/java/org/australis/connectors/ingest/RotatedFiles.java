@@ -3,17 +3,16 @@ package org.australis.connectors.ingest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** The names that a rotation gives to the file {@code NAME}, such as {@code NAME.1}, {@code NAME-20270108.gz} or {@code STEM-20270108.EXTENSION}. */
 final class RotatedFiles {
@@ -66,21 +65,12 @@ final class RotatedFiles {
         }
     }
 
-    /** Returns whether a rotated file other than that of {@code openAttributes} was modified after {@code startMillis}. */
-    static boolean hasOtherFileSince(Path directory, Path path, BasicFileAttributes openAttributes, long startMillis) {
+    /** Returns null if {@code file} does not exist. */
+    static @Nullable Object readFileKey(Path file) throws IOException {
         try {
-            for (Path file : listFiles(directory, path)) {
-                BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-                if (attributes.lastModifiedTime().toMillis() > startMillis
-                        && !Objects.equals(attributes.fileKey(), openAttributes.fileKey())) {
-                    return true;
-                }
-            }
-            return false;
+            return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
         } catch (NoSuchFileException _) {
-            return false;
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+            return null;
         }
     }
 

@@ -13,7 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * Reads a file that another process appends to. It fails if the file is truncated or replaced. For a named pipe, one read
@@ -25,7 +25,13 @@ final class GrowingFileStream extends FilterInputStream {
 
     private final Path path;
     private final BasicFileAttributes initialAttributes;
-    private final BooleanSupplier hasRotatedSuccessor;
+    /** Gets {@link #pathMillis}. */
+    private final LongPredicate hasRotatedSuccessor;
+    /** When the file was last seen at the path. */
+    private long pathMillis = Long.MIN_VALUE;
+    /** Its modification time at {@link #pathMillis}, by the clock of the file system. */
+    private long pathModificationMillis = Long.MIN_VALUE;
+
     private long position;
     private long writerEndPosition;
     /** The last bytes that were read. A file that is rewritten to at least its former size differs only in content. */
@@ -33,12 +39,12 @@ final class GrowingFileStream extends FilterInputStream {
 
     /** {@code stream} reads {@code path}. */
     GrowingFileStream(Path path, InputStream stream) throws IOException {
-        this(path, stream, Files.readAttributes(path, BasicFileAttributes.class), () -> false);
+        this(path, stream, Files.readAttributes(path, BasicFileAttributes.class), _ -> false);
     }
 
     /** {@code stream} reads the file of {@code initialAttributes}, which {@code path} names or has named. */
     GrowingFileStream(
-            Path path, InputStream stream, BasicFileAttributes initialAttributes, BooleanSupplier hasRotatedSuccessor) {
+            Path path, InputStream stream, BasicFileAttributes initialAttributes, LongPredicate hasRotatedSuccessor) {
         super(stream);
         this.hasRotatedSuccessor = hasRotatedSuccessor;
         this.path = path;
@@ -52,8 +58,11 @@ final class GrowingFileStream extends FilterInputStream {
             boolean isReplaced = isReplaced();
             int count = in.read(buffer, offset, length);
             boolean hasEnded = count < 0 && isReplaced;
-            if ((hasEnded && !hasUnterminatedLine()) || isTruncated()) {
+            if (isTruncated()) {
                 throw new ReplacedFileException(path, position);
+            }
+            if (hasEnded && !hasUnterminatedLine()) {
+                throw new ReplacedFileException(path, position, true, Math.min(pathMillis, pathModificationMillis));
             }
             if (count >= 0) {
                 appendTail(buffer, offset, count);
@@ -77,12 +86,17 @@ final class GrowingFileStream extends FilterInputStream {
 
     /** After a rotation, the writer appends to the old file until it reopens the path, so an empty successor does not count. */
     private boolean isReplaced() throws IOException {
+        long nowMillis = System.currentTimeMillis();
         try {
             BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-            return !Objects.equals(attributes.fileKey(), initialAttributes.fileKey())
-                    && (attributes.size() > 0 || !attributes.isRegularFile() || hasRotatedSuccessor.getAsBoolean());
+            if (Objects.equals(attributes.fileKey(), initialAttributes.fileKey())) {
+                pathMillis = nowMillis;
+                pathModificationMillis = attributes.lastModifiedTime().toMillis();
+                return false;
+            }
+            return attributes.size() > 0 || !attributes.isRegularFile() || hasRotatedSuccessor.test(pathMillis);
         } catch (NoSuchFileException _) {
-            return hasRotatedSuccessor.getAsBoolean();
+            return hasRotatedSuccessor.test(pathMillis);
         }
     }
 

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.australis.core.AustralisException;
 
 /**
@@ -62,7 +62,7 @@ public record Input(String name, String filename, Content content, Framing frami
 
     /** Like {@link #fromGrowingFile}, for an open regular file that may have been renamed or copied since it had {@code path}. */
     public static Input fromOpenFile(
-            Path path, InputStream stream, BasicFileAttributes attributes, BooleanSupplier hasRotatedSuccessor) {
+            Path path, InputStream stream, BasicFileAttributes attributes, LongPredicate hasRotatedSuccessor) {
         return new Input(
                 path.toString(),
                 path.getFileName().toString(),
