@@ -209,6 +209,7 @@ public final class FragmentHost {
             if (!assignedFragments.contains(id)) {
                 Objects.requireNonNull(replicas.remove(id)).close();
                 endpoint.storage().delete(id.toDirectory());
+                endpoint.environment().bootRegisters().deleteValue(id.toName());
             }
         }
         deleteUnassignedDirectories(
@@ -241,6 +242,7 @@ public final class FragmentHost {
             if (!assignedDirectories.contains(directory)
                     && Long.parseLong(name.substring(0, name.indexOf('-'))) <= maxQueryId) {
                 endpoint.storage().delete(directory);
+                endpoint.environment().bootRegisters().deleteValue(name);
             }
         }
     }

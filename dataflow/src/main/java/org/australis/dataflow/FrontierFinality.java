@@ -2,7 +2,9 @@ package org.australis.dataflow;
 
 import java.util.List;
 import org.australis.catalog.metadata.FailureEntry;
+import org.australis.core.io.BootRegisters;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a replica's output includes all stable output that was delivered without it being durable here: by an earlier run
@@ -15,13 +17,25 @@ final class FrontierFinality {
     private List<String> replicas;
     private boolean isFinal;
 
+    private final BootRegisters registers;
+    private DeliveryRegister register;
+    /** The end of all such output, if an earlier run on this node has left it in the register. */
+    private @Nullable Long previousRunEnd;
+
     /** Whether this replica has joined running peers, and may not have reached their output yet. */
     private boolean isJoining;
     /** Input that was sent after this time is beyond all such output. */
     private long sinceNanos;
 
     /** {@code isFirstRun} is whether this node has certainly not run the replica before. */
-    FrontierFinality(DeployedQuery query, FragmentId id, String nodeName, boolean isFirstRun, long nowNanos) {
+    FrontierFinality(
+            DeployedQuery query,
+            FragmentId id,
+            String nodeName,
+            BootRegisters registers,
+            boolean isFirstRun,
+            long recoveredFrontier,
+            long nowNanos) {
         this.query = query;
         this.id = id;
         this.nodeName = nodeName;
@@ -32,6 +46,33 @@ final class FrontierFinality {
                 && !query.getEntry().span().isRecomputed();
         isJoining = query.isAddedReplica(id.stage(), id.partition(), nodeName);
         sinceNanos = nowNanos;
+        this.registers = registers;
+        register = new DeliveryRegister(registers, id, query.getEntry());
+        Long storedEnd = isFirstRun ? null : register.readFrontier();
+        // Output beyond the register shows that the disk has been used without it, as on another machine.
+        previousRunEnd = storedEnd != null && storedEnd >= recoveredFrontier ? storedEnd : null;
+        if (previousRunEnd == null) {
+            registers.deleteValue(id.toName());
+        }
+        recordDelivery(recoveredFrontier);
+    }
+
+    /** Returns the time beyond which no stable output was delivered, or null if it is unknown. */
+    @Nullable
+    Long findDeliveredEnd(long loggedFrontier) {
+        if (isFinal(loggedFrontier)) {
+            return loggedFrontier;
+        }
+        return previousRunEnd == null ? null : Math.max(previousRunEnd, loggedFrontier);
+    }
+
+    /** Must precede the delivery of stable output up to {@code frontier}. */
+    void recordDelivery(long frontier) {
+        if (isFinal) {
+            register.advanceFrontier(frontier);
+        } else if (previousRunEnd != null) {
+            register.advanceFrontier(Math.max(previousRunEnd, frontier));
+        }
     }
 
     boolean isFinal(long loggedFrontier) {
@@ -62,9 +103,15 @@ final class FrontierFinality {
             if (!currentReplicas.contains(node) && !hasReachedFailure(node, loggedFrontier)) {
                 isFinal = false;
                 sinceNanos = nowNanos;
+                previousRunEnd = null;
             }
         }
+        if (!currentReplicas.equals(replicas)) {
+            registers.deleteValue(id.toName());
+            register = new DeliveryRegister(registers, id, query.getEntry());
+        }
         replicas = currentReplicas;
+        recordDelivery(loggedFrontier);
     }
 
     private boolean hasReachedFailure(String node, long loggedFrontier) {

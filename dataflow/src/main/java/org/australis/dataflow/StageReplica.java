@@ -98,7 +98,6 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         long startNanos = endpoint.monotonicNanos();
         recency = new OutputRecency(query.getEntry().maxDelayNanos());
         pollPacer = new PollPacer(endpoint.timeouts(), query.getEntry().maxDelayNanos(), startNanos);
-        finality = new FrontierFinality(query, id, endpoint.name(), isFirstRun, startNanos);
         step = new QueryPlan.StageInput(false, id.stage());
         program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
@@ -109,6 +108,14 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         Checkpoint checkpoint = recovered.checkpoint();
         store = recovered.store();
         idleLane = createLane(checkpoint, !query.getEntry().dropped() && failures.findFailure(query, id) == null);
+        finality = new FrontierFinality(
+                query,
+                id,
+                endpoint.name(),
+                endpoint.environment().bootRegisters(),
+                isFirstRun,
+                getLoggedFrontier(),
+                startNanos);
         output = new ReplicaOutput(endpoint, store.getOutputs(), checkpoint == null ? 0 : checkpoint.digest());
         checkpoints = new CheckpointWriter(
                 endpoint, store, consumerCheckpoints, readerLeases, query, step, idleLane.getOutputFrontier());
@@ -200,6 +207,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** Continues from a peer's state, which the output logs must reach, unless the stable lane has passed it. */
     void adoptState(Checkpoint copy) {
+        finality.recordDelivery(getLoggedFrontier());
         output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(getLoggedFrontier()));
         Fragment current = fragment;
         if (current != null && backlog != null && backlog.tryRecordIntermediateCopy()) {
@@ -415,13 +423,18 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 && bucket.to() > getOutputs().getFirst().getLiveFrontier()) {
             pollPacer.recordOutput(endpoint.monotonicNanos());
         }
+        if (bucket.isStable()) {
+            if (inputs != null) {
+                finality.recordStableOutput(originNanos);
+            }
+            finality.recordDelivery(Math.max(bucket.to(), getLoggedFrontier()));
+        }
         output.publishBucket(
                 encoded,
                 originNanos,
                 isRevision,
                 isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from()));
         if (bucket.isStable() && inputs != null) {
-            finality.recordStableOutput(originNanos);
             inputs.trim(Objects.requireNonNull(fragment).getOldestCursor());
         }
     }
@@ -429,6 +442,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     @Override
     public boolean confirm(Span span, long[] digests) {
         Objects.requireNonNull(inputs).trim(Objects.requireNonNull(fragment).getOldestCursor());
+        finality.recordDelivery(span.to());
         return output.confirmSpan(span, digests);
     }
 
@@ -636,7 +650,17 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (!query.getEntry().dropped()
                 && (query.isRunning() || cause == FailureEntry.Cause.ERROR)
                 && query.getFailures().findReplicaFailure(id.stage(), id.partition(), endpoint.name()) == null) {
-            failures.recordFailure(id, cause, reason, getLoggedFrontier(), isFrontierFinal(), retainedFrom);
+            // A lost state is recomputed from the end of the surviving output.
+            Long deliveredEnd = cause == FailureEntry.Cause.ERROR || isFrontierFinal()
+                    ? finality.findDeliveredEnd(getLoggedFrontier())
+                    : null;
+            failures.recordFailure(
+                    id,
+                    cause,
+                    reason,
+                    Objects.requireNonNullElse(deliveredEnd, getLoggedFrontier()),
+                    deliveredEnd != null,
+                    retainedFrom);
         }
         endRun();
     }

@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.BootMemory;
+import org.australis.core.io.BootRegisters;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
@@ -66,12 +67,23 @@ public final class ProcessEnvironment implements AutoCloseable {
         HostResolver resolver = new HostResolver(
                 config.nodes().stream().map(ClusterConfig.Node::host).toList(), InetAddress::getAllByName);
         transport = new TcpTransport(loop, config, identity, resolver);
+        BootRegisters bootRegisters =
+                bootMemory instanceof TmpfsBootMemory tmpfs ? tmpfs.openRegisters() : BootRegisters.NONE;
         environment = new Environment(
-                clock, loop, transport, storage, bootMemory, new SecureRandom(), Capacities.DEFAULT, Timeouts.DEFAULT);
+                clock,
+                loop,
+                transport,
+                storage,
+                bootMemory,
+                bootRegisters,
+                new SecureRandom(),
+                Capacities.DEFAULT,
+                Timeouts.DEFAULT);
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);
             List.copyOf(openStorages).forEach(LockedStorage::close);
             resolver.close();
+            bootRegisters.close();
             closeStorage.run();
             releaseDirectory.run();
         });

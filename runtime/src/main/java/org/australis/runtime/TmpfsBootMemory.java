@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.australis.core.io.BootMemory;
+import org.australis.core.io.BootRegisters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,9 +21,11 @@ final class TmpfsBootMemory implements BootMemory {
     private static final Logger LOG = LoggerFactory.getLogger(TmpfsBootMemory.class);
     private static final String LINK_NAME = "data";
 
+    private final Path directory;
     private final Path valuePath;
 
     private TmpfsBootMemory(Path directory) {
+        this.directory = directory;
         valuePath = directory.resolve("value");
     }
 
@@ -47,6 +50,10 @@ final class TmpfsBootMemory implements BootMemory {
                     exception.toString());
             return BootMemory.NONE;
         }
+    }
+
+    BootRegisters openRegisters() {
+        return new TmpfsBootRegisters(directory);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.australis.core.io.BootMemory;
+import org.australis.core.io.BootRegisters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,20 @@ class TmpfsBootMemoryTest {
         TmpfsBootMemory.open(mount, second);
         assertThat(TmpfsBootMemory.open(mount, Files.createDirectory(first)).read())
                 .isNull();
+    }
+
+    @Test
+    void keepsTheLastValueOfEachRegisterUntilItIsDeleted() {
+        BootRegisters registers = ((TmpfsBootMemory) TmpfsBootMemory.open(mount, disk)).openRegisters();
+        registers.writeValue("kept", new byte[] {1, 2});
+        registers.writeValue("kept", new byte[] {3, 4});
+        registers.writeValue("deleted", new byte[] {5});
+        registers.deleteValue("deleted");
+        BootRegisters reopened = ((TmpfsBootMemory) TmpfsBootMemory.open(mount, disk)).openRegisters();
+
+        assertThat(reopened.readValue("kept")).containsExactly(3, 4);
+        assertThat(reopened.readValue("deleted")).isNull();
+        registers.close();
     }
 
     @Test

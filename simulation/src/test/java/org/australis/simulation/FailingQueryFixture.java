@@ -25,6 +25,8 @@ abstract class FailingQueryFixture {
             "SELECT a.amount AS first_amount, b.amount AS second_amount FROM readings a JOIN readings b ON a.ts = b.ts";
     static final String REPLACEMENT =
             "CREATE OR REPLACE QUERY q AS SELECT amount AS first_amount, -amount AS second_amount FROM readings";
+    static final String REPLACEMENT_WITH_START =
+            REPLACEMENT.replaceFirst(" AS ", " WITH (start = '1970-01-01T00:00:00Z') AS ");
     /** Its pairs have one timestamp, and exceed the small quota. */
     static final int BURST_ROW_COUNT = 400;
 

@@ -1,9 +1,12 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +34,32 @@ class UnboundedReplacementTest {
         script.waitUntilStable(reader, 40);
 
         assertThat(reader.formatStableValues()).containsExactly("[10]", "[10]", "[10]", "[10]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                THROTTLED_COUNTS,
+                "SELECT LAG(amount) OVER (ORDER BY ts) AS previous_amount FROM readings",
+                "SELECT COUNT(*) AS row_count FROM TABLE(SESSION(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY window_start, window_end"
+            })
+    void replacementResetsStateOverExpiredInputOnlyIfItGivesAStart(String select) {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        script.createQuery("q", "replicas = 2", select);
+        for (int second = 0; second < 20; second++) {
+            script.sendSecond(1, second);
+            script.world.runFor(SECOND);
+        }
+        Transaction transaction = Transaction.create();
+        transaction.put(TrimLimitEntry.KIND, ScriptedCluster.READINGS, new TrimLimitEntry(5 * SECOND));
+        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+
+        assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select))
+                .hasMessageContaining("give a start after");
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:08Z') AS " + select);
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select);
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").start())
+                .isEqualTo(8 * SECOND);
     }
 
     @Test

@@ -1,10 +1,13 @@
 package org.australis.testkit;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.core.io.BootMemory;
+import org.australis.core.io.BootRegisters;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
@@ -30,6 +33,7 @@ public final class SimulatedProcess {
     private int workerSlowdown = 1;
     private long wallClockOffset;
     private byte @Nullable [] bootMemoryValue;
+    private final Map<String, byte[]> bootRegisterValues = new HashMap<>();
 
     private record Run(Environment environment, SimulatedScheduler scheduler, SimulatedTransport transport) {}
 
@@ -130,6 +134,7 @@ public final class SimulatedProcess {
                 transport,
                 disk.mount(scheduler, this::crash),
                 new MachineMemory(),
+                new MachineRegisters(),
                 random.split(),
                 capacities,
                 timeouts);
@@ -163,6 +168,7 @@ public final class SimulatedProcess {
         }
         poweredOn = false;
         bootMemoryValue = null;
+        bootRegisterValues.clear();
         disk.losePower();
     }
 
@@ -239,6 +245,23 @@ public final class SimulatedProcess {
         @Override
         public void write(byte[] value) {
             bootMemoryValue = value;
+        }
+    }
+
+    private final class MachineRegisters implements BootRegisters {
+        @Override
+        public byte @Nullable [] readValue(String registerName) {
+            return bootRegisterValues.get(registerName);
+        }
+
+        @Override
+        public void writeValue(String registerName, byte[] value) {
+            bootRegisterValues.put(registerName, value);
+        }
+
+        @Override
+        public void deleteValue(String registerName) {
+            bootRegisterValues.remove(registerName);
         }
     }
 

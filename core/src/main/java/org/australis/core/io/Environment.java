@@ -9,6 +9,7 @@ public record Environment(
         Transport transport,
         Storage storage,
         BootMemory bootMemory,
+        BootRegisters bootRegisters,
         RandomGenerator random,
         Capacities capacities,
         Timeouts timeouts) {}

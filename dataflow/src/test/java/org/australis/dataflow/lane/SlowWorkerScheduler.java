@@ -22,6 +22,7 @@ final class SlowWorkerScheduler implements Scheduler {
                 source.transport(),
                 source.storage(),
                 source.bootMemory(),
+                source.bootRegisters(),
                 source.random(),
                 source.capacities(),
                 source.timeouts());

@@ -54,6 +54,19 @@ public record QueryPlan(
         });
     }
 
+    /** Returns whether the result can differ from that of an earlier start for longer than {@code startDuration}. */
+    public boolean hasStartDependentState() {
+        return stages.stream().anyMatch(stage -> hasStartDependentState(stage.root()));
+    }
+
+    private static boolean hasStartDependentState(PlanNode node) {
+        return switch (node) {
+            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _ -> true;
+            case PlanNode.OrderedOver over when !over.hasTimeKey() -> true;
+            default -> node.inputs().stream().anyMatch(QueryPlan::hasStartDependentState);
+        };
+    }
+
     private static Stream<StageInput> streamVersionScans(Stage stage, PlanNode node) {
         Stream<StageInput> nested = node.inputs().stream().flatMap(input -> streamVersionScans(stage, input));
         return node instanceof PlanNode.TemporalJoin join

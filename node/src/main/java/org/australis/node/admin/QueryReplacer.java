@@ -100,6 +100,7 @@ final class QueryReplacer {
         return Futures.prefixError(
                 findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
                     requireNoGap(statement, draft, oldVersion, candidate, recordEnd);
+                    requireRetainedHistory(statement, draft, oldVersion, candidate);
                     return putVersions(draft, oldVersion, candidate, recordEnd, hasContinuation);
                 }),
                 statement.position().toString());
@@ -157,6 +158,7 @@ final class QueryReplacer {
                         RecordReplicas.requireNoPendingOutput(failed, outputs, recordEnd);
                     }
                     requireNoGap(statement, draft, failed, extended, recordEnd);
+                    requireRetainedHistory(statement, draft, failed, extended);
                     long requestedBoundary = statement.options().start() instanceof StartOption.At
                             ? VersionPlanner.computeEarliestBoundary(draft.getSnapshot(), version, candidate)
                             : Timestamps.BEGINNING;
@@ -272,6 +274,25 @@ final class QueryReplacer {
         }
     }
 
+    /** State that depends on trimmed input is reset only if the statement gives a start, or if {@code oldVersion} has lost it. */
+    private static void requireRetainedHistory(
+            Statement.CreateQuery statement, CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate) {
+        FailureEntry failure =
+                QueryFailures.read(draft.getSnapshot(), oldVersion).findQueryFailure();
+        if (candidate.start() > oldVersion.start()
+                && candidate.plan().hasStartDependentState()
+                && (failure == null || failure.cause() == FailureEntry.Cause.ERROR)
+                && !(statement.options().start() instanceof StartOption.At)) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "the new SQL of query " + oldVersion.name()
+                            + " has a SESSION, CLUSTER, THROTTLE, LAG or ROWS that needs all input since "
+                            + Timestamps.format(oldVersion.start()) + ", of which some has expired; give a start after "
+                            + Timestamps.format(resolveEarliestStart(draft, candidate.plan()))
+                            + " to accept that these operators ignore the rows before it");
+        }
+    }
+
     /** A failed version with a known {@code recordEnd} is continued without a gap. It needs a fence only to be cancelled. */
     private CompletableFuture<Long> putVersions(
             CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long recordEnd, boolean hasContinuation) {
@@ -322,9 +343,30 @@ final class QueryReplacer {
         if (knownEnd != Timestamps.END) {
             return VersionPlanner.putVersions(draft, predecessor, candidate, knownEnd);
         }
-        return hasContinuation && hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence)
-                ? Timestamps.END
-                : putVersionsAtFence(draft, oldVersion, candidate, fence, 0);
+        if (hasContinuation && hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence)) {
+            return Timestamps.END;
+        }
+        QueryFailures failures = QueryFailures.read(draft.getSnapshot(), oldVersion);
+        long boundary = putVersionsAtFence(draft, oldVersion, candidate, fence, 0);
+        requireReachableBoundary(failures, candidate, boundary);
+        return boundary;
+    }
+
+    /** A failed version with an unknown record end gets a {@code boundary} after its failure only if the statement gives a start. */
+    private static void requireReachableBoundary(QueryFailures failures, QueryEntry candidate, long boundary) {
+        FailureEntry failure = failures.findQueryFailure();
+        long failedFrontier = Math.max(failures.query().computeRecordStart(), failures.findFailedFrontier());
+        if (failure != null
+                && failure.cause() == FailureEntry.Cause.ERROR
+                && boundary > failedFrontier
+                && candidate.span().inputFrom() == Timestamps.BEGINNING) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "query " + failures.query().name() + " has failed at " + Timestamps.format(failedFrontier)
+                            + ", but a replica that has since rebooted or moved may have delivered later rows, so the new SQL can begin only at "
+                            + Timestamps.format(boundary)
+                            + "; resume the query with more memory first, or give a start to accept the gap");
+        }
     }
 
     private static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {

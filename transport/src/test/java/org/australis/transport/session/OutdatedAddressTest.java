@@ -33,6 +33,7 @@ class OutdatedAddressTest {
                         outdated,
                         base.storage(),
                         base.bootMemory(),
+                        base.bootRegisters(),
                         base.random(),
                         base.capacities(),
                         base.timeouts()),

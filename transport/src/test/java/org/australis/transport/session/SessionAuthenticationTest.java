@@ -150,6 +150,7 @@ class SessionAuthenticationTest {
                 slowTransport,
                 base.storage(),
                 base.bootMemory(),
+                base.bootRegisters(),
                 base.random(),
                 base.capacities(),
                 base.timeouts());

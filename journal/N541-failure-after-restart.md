@@ -1,0 +1,11 @@
+# N541: Replacing a query that failed just after a restart left a gap
+
+Status: fixed
+
+- **Found by** the history tester, a model, in 2 of 4 runs: a burst exceeded the quota at about the time that all nodes were killed. The replacement began at the present, although the input was retained.
+- **Cause.** A restarted replica has lost its unsynced output, so it [could not tell](failed-queries.md#the-boundary-of-a-failed-querys-replacement) whether its earlier run had passed the burst.
+- **Fix.** Before a replica delivers stable output, it writes the end of that output to a file in the boot memory (`DeliveryRegister`). A failure after a restart records that end as final.
+  The value is ignored if the replica set has changed meanwhile, or if the disk has later output.
+- **Rejected.** A synced mark some seconds ahead of the output still leaves those seconds as a gap. A reboot loses the value: see [N542](N542-failure-after-reboot.md).
+- **Cost.** One 24-byte write to a tmpfs per stable step, and one open file and one page per replica.
+- **Tests.** `FailureAfterRestartTest.replacementAfterAKillContinuesAtTheEndOfTheRecord` and `replacementKeepsTheRowsThatARunWithMoreMemoryDelivered`.

@@ -1,0 +1,106 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.australis.core.time.Timestamps.BEGINNING;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.testkit.SimulatedProcess;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The replacement of a query that has failed while it caught up after a restart. */
+class FailureAfterRestartTest extends FailingQueryFixture {
+    @ParameterizedTest
+    @CsvSource({"1, 3", "1, 25", "2, 3", "2, 25"})
+    void replacementAfterAKillContinuesAtTheEndOfTheRecord(int parallelism, int secondCount) {
+        script.createQuery(
+                "q", "regions = 'r2,r3', parallelism = " + parallelism, PAIRS + " AND a.stream_id = b.stream_id");
+        sendSeconds(secondCount);
+        failDuringRestart(SimulatedProcess::kill);
+
+        assertReplacementLeavesNoGap();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N542", withExceptions = AssertionError.class)
+    void replacementAfterARebootContinuesAtTheEndOfTheRecord() {
+        createQuery(PAIRS);
+        sendSeconds(3);
+        failDuringRestart(SimulatedProcess::powerOff);
+
+        assertReplacementLeavesNoGap();
+    }
+
+    @Test
+    void replacementAfterARebootLeavesAGapOnlyIfItGivesAStart() {
+        createQuery(PAIRS);
+        sendSeconds(3);
+        failDuringRestart(SimulatedProcess::powerOff);
+
+        assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT))
+                .hasMessageContaining("give a start to accept the gap");
+        script.cluster.executeSql(REPLACEMENT_WITH_START);
+        RecordReader reader = script.subscribe("q", nextSecond * SECOND);
+        sendSeconds(2);
+        script.waitUntilStable(reader, nextSecond);
+        assertThat(reader.getStableRows()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacementKeepsTheRowsThatARunWithMoreMemoryDelivered(boolean isReboot) {
+        script.listNodeNames().forEach(node -> setHeap(node, 16 * SMALL_HEAP_BYTES));
+        script.world.runFor(10 * SECOND);
+        RecordReader reader = createQuery(PAIRS);
+        sendBurst();
+        script.waitUntilStable(reader, nextSecond);
+        int deliveredEnd = nextSecond;
+        List<SimulatedProcess> processes =
+                listReplicas().stream().map(script.world::getProcess).toList();
+        processes.forEach(isReboot ? SimulatedProcess::powerOff : SimulatedProcess::crash);
+        processes.forEach(process -> process.setCapacities(createCapacities(SMALL_HEAP_BYTES)));
+        listReplicas().forEach(this::eraseFragments);
+        sendSeconds(10);
+        assertThat(script.showQueries().getFirst()).contains("failed");
+        script.cluster.executeSql(REPLACEMENT_WITH_START);
+
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
+                .isEqualTo((isReboot ? nextSecond : deliveredEnd) * SECOND);
+    }
+
+    /** Applies {@code fault} to all nodes when the burst is committed, and no replica has read it. */
+    private void failDuringRestart(Consumer<SimulatedProcess> fault) {
+        script.cluster.getCatalog().get(QueryEntry.KIND, "q").stages().stream()
+                .flatMap(stage -> stage.replicasByPartition().stream())
+                .forEach(replicas -> script.world
+                        .getNetwork()
+                        .split(script.cluster.listMembers(ScriptedCluster.READINGS, "r1"), replicas));
+        commitBurst();
+        script.commitSegment(1, nextSecond, nextSecond + 1, new Reading(nextSecond, 1));
+        nextSecond++;
+        script.listNodeNames().forEach(node -> fault.accept(script.world.getProcess(node)));
+        script.world.getNetwork().heal();
+        script.listNodeNames().forEach(node -> script.world.getProcess(node).restart());
+        script.world.runFor(15 * SECOND);
+        sendSeconds(5);
+        script.world.runUntil(() -> script.showQueries().getFirst().contains("failed"), SECOND);
+    }
+
+    private void assertReplacementLeavesNoGap() {
+        assertThatCode(() -> script.cluster.executeSql(REPLACEMENT)).doesNotThrowAnyException();
+        script.world.runFor(5 * SECOND);
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(20 * SECOND);
+
+        assertThat(reader.getStableRows()).hasSize(nextSecond - 1 + BURST_ROW_COUNT);
+    }
+}
