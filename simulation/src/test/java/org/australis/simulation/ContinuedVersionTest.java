@@ -6,9 +6,12 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
+import org.australis.catalog.metadata.QueryFailures;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failed version that other SQL continues is unfinished until that has reached the boundary. */
 class ContinuedVersionTest extends FailingQueryFixture {
@@ -84,6 +87,37 @@ class ContinuedVersionTest extends FailingQueryFixture {
         script.cluster.executeSql(REPLACEMENT);
         script.commitSegment(2, LAGGING_FRONTIER_SECOND, 100);
         assertThat(readCompleteRecord()).hasSize(BURST_ROW_COUNT + nextSecond - 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", start = '1970-01-01 00:00:00'"})
+    void replacementWithABoundaryContinuesTheFailedVersion(String startOption) {
+        script.cluster.executeSql(
+                REPLACEMENT.replace("q AS", "q WITH (boundary = '1970-01-01 00:00:40'" + startOption + ") AS"));
+        script.commitSegment(2, LAGGING_FRONTIER_SECOND, 100);
+
+        assertThat(readCompleteRecord()).hasSize(BURST_ROW_COUNT + nextSecond - 20);
+    }
+
+    @Test
+    void startAfterAFailedContinuationReleasesItsInputUntilItIsResumed() {
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + PAIRS);
+        script.commitSegment(2, LAGGING_FRONTIER_SECOND, 200);
+        sendSeconds(5);
+
+        script.cluster.executeSql(REPLACEMENT.replace("q AS", "q WITH (start = '1970-01-01 00:00:28') AS"));
+        sendSeconds(30);
+
+        assertThat(QueryFailures.listFailedReaders(script.cluster.getCatalog(), READINGS))
+                .isEmpty();
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        sendSeconds(20);
+        assertThat(reader.getFailure()).contains("has a gap");
+        script.listNodeNames().forEach(node -> setHeap(node, 1L << 30));
+        sendSeconds(10);
+        script.cluster.executeSql("ALTER QUERY q RESUME");
+        sendSeconds(20);
+        assertThat(readCompleteRecord().size()).isEqualTo(BURST_ROW_COUNT * BURST_ROW_COUNT + nextSecond - 20);
     }
 
     @Test

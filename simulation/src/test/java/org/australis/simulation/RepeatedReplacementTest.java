@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.australis.core.time.Timestamps;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,27 @@ class RepeatedReplacementTest {
         assertThatThrownBy(() -> script.cluster.executeSql(statement))
                 .hasMessageContaining("the earliest boundary is 1970-01-01T00:00:05Z");
         assertThat(script.showQueries()).hasSize(1);
+    }
+
+    @Test
+    void boundaryMayPrecedeTheLatestInputButNotTheStableOutput() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        script.createStream(ScriptedCluster.READINGS, 2);
+        RecordReader reader = script.createQuery("q", "replicas = 2", "SELECT amount FROM readings");
+        commitSeconds(script, 0, 8);
+        script.commitSegment(2, 0, 3);
+        script.world.runFor(10 * Timestamps.SECOND);
+        String statementFormat =
+                "CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01 00:00:0%d') AS SELECT -amount AS amount FROM readings";
+
+        assertThatThrownBy(() -> script.cluster.executeSql(statementFormat.formatted(2)))
+                .hasMessageContaining("the earliest boundary is 1970-01-01T00:00:03Z");
+        script.cluster.executeSql(statementFormat.formatted(5));
+        script.commitSegment(2, 3, 8);
+
+        script.waitUntilStable(reader, 8);
+        assertThat(reader.formatStableValues())
+                .containsExactly("[0.0]", "[1.0]", "[2.0]", "[3.0]", "[4.0]", "[-5.0]", "[-6.0]", "[-7.0]");
     }
 
     private static void commitSeconds(ScriptedCluster script, int fromSecond, int toSecond) {

@@ -126,7 +126,7 @@ public final class QueryRecoverer {
                 Timestamps.format(boundary));
     }
 
-    private static void putRecordEnd(CatalogDraft draft, QueryEntry version, long end) {
+    static void putRecordEnd(CatalogDraft draft, QueryEntry version, long end) {
         draft.putCompanionEntry(
                 RecordEndEntry.KIND,
                 RecordEndEntry.formatName(version),

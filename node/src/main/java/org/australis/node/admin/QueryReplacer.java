@@ -14,6 +14,7 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
@@ -81,7 +82,10 @@ final class QueryReplacer {
                 hasFailed(draft.getSnapshot(), latest) && !(statement.options().start() instanceof StartOption.At)
                         ? planned.withStart(startAfterFailure)
                         : planned;
-        return planContinuations(statement, latest, planned, startAfterFailure, draft)
+        // The option boundary applies only to the latest version.
+        QueryEntry continuationCandidate = planned.withSpan(
+                new VersionSpan("", planned.span().inputFrom(), Timestamps.BEGINNING, Timestamps.END, false));
+        return planContinuations(statement, latest, continuationCandidate, startAfterFailure, draft)
                 .thenCompose(continuations -> replaceLatestVersion(
                                 statement, latest, successor, !continuations.isEmpty(), draft)
                         .thenApply(boundary -> {
@@ -384,16 +388,15 @@ final class QueryReplacer {
             throw createRefusal(oldVersion, "all of its streams are closed, so its record has ended");
         }
         long recordStart = oldVersion.computeRecordStart();
+        // A requested boundary may precede the latest input.
+        long fenceTime = candidate.span().from() == Timestamps.BEGINNING
+                ? fence.computeBoundary(draft.getSnapshot(), oldVersion)
+                : fence.findOutputLimit(draft.getSnapshot(), oldVersion).orElse(recordStart);
         long boundary = VersionPlanner.putVersions(
                 draft,
                 oldVersion,
                 candidate,
-                hasEmptyScan
-                        ? recordStart
-                        : Math.max(
-                                recordStart,
-                                Timestamps.add(
-                                        fence.computeBoundary(draft.getSnapshot(), oldVersion), boundaryDelayNanos)));
+                hasEmptyScan ? recordStart : Math.max(recordStart, Timestamps.add(fenceTime, boundaryDelayNanos)));
         if (hasEmptyScan && boundary > recordStart) {
             throw createRefusal(
                     oldVersion,

@@ -21,7 +21,7 @@ import org.australis.sql.statement.StartOption;
 record SkippedFailures(Map<Long, Long> inputTimesByVersionId) {
     static CompletableFuture<SkippedFailures> fetchVersions(
             StreamAdministration streams, CatalogSnapshot snapshot, QueryEntry latest, StartOption option) {
-        return Futures.collectAll(latest.listVersions(snapshot).stream()
+        return Futures.collectAll(latest.listProducers(snapshot).stream()
                         // A version that cannot tell how much it has delivered must keep its input.
                         .filter(version -> option instanceof StartOption.At
                                 && QueryFailures.read(snapshot, version).findRecordEnd() != Timestamps.END)
@@ -34,13 +34,19 @@ record SkippedFailures(Map<Long, Long> inputTimesByVersionId) {
                         times.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max))));
     }
 
-    /** Drains each version that {@code draft} has replaced but not continued. */
+    /** Ends each version or continuation that {@code draft} has replaced but not continued. */
     void putDrains(CatalogDraft draft) {
         for (QueryEntry version : draft.getSnapshot().list(QueryEntry.KIND)) {
             Long inputTime = inputTimesByVersionId.get(version.id());
             if (inputTime != null && inputTime >= version.span().to() && !version.dropped()) {
-                DrainEntry drain = new DrainEntry(version.id(), version.span().to(), true, false, Timestamps.END);
-                draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
+                if (version.isRepair()) {
+                    // Its replicas then request a recomputation of the rest of the span.
+                    QueryRecoverer.putRecordEnd(draft, version, Timestamps.END);
+                } else {
+                    DrainEntry drain =
+                            new DrainEntry(version.id(), version.span().to(), true, false, Timestamps.END);
+                    draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
+                }
                 draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
             }
         }
