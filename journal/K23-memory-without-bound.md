@@ -26,7 +26,8 @@ Status: open
 
 - Segments in transit between nodes and the caches of active tables are not counted. The shares add up to more than the heap. In one run, 16 clients that sent 16 MiB each
   to 16 tables at once did not stop any of three nodes with 256 MiB.
+- The rows of one timestamp are one step, whatever their size up to that quota. Dividing them was rejected, as above.
 - `LAG` and `ROWS` keep every key until the quota fails the query. The planner cannot know that keys are bounded, and a refusal would
   break documented queries.
 
-**Test.** `NodeMemoryTest.queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning` is expected to fail.
+**Test.** `NodeMemoryTest.queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning` and `WideRowStepTest.rowsOfOneTimestampAreReadInBoundedMemory` are expected to fail.

@@ -1,13 +1,27 @@
 # K38: a redo starts again when its replica fails
 
-Status: fixed
+Status: open
 
 - **Found by** an earlier benchmark or review of the project.
 - **Symptom.** A standby replica's subscriber waited 300 s.
 - **Cause.** The standby copied state only at the end of the redo, or after 300 s. See [one-redo-per-fragment](one-redo-per-fragment.md).
-- **Fix.** It copies every 4 s, and stays on standby. It keeps its tentative lane across such a copy, because with a long lookback a new one would first
-  have to process the rest of the backlog. That lane's output is not confirmed for one lookback, as after a revision.
+- **Fixed part.** It copies every 4 s, and stays on standby. It keeps its tentative lane across such a copy, because with a long lookback a new one would first
+  have to process the rest of the backlog. That lane's output is not confirmed for one lookback, as after a revision. `RedoFailoverTest` shows it.
 - **Failed attempt.** Skipping a copy while the tentative lane ran a step skipped all of them on a busy replica. The copy now waits for the step's end.
 - **Cost.** One transfer and one checkpoint of the state every 4 s of a correction. It was not measured on a real cluster.
-- **Test.** `RedoFailoverTest`. It replaces a test with the same assertion in an overloaded cluster, whose correction advanced by only 0.6 s per second, so that
-  its result depended on the throughput.
+
+## Open part
+
+The fix had replaced the original test with one in an idle cluster. A review by a model found that, and the original still fails.
+At 70% utilization it requires over 5 s of stable output in the 10 s after the kill. The standby takes over after 2 s of silence, fetches its
+input, and repeats the 2.2 s since its last copy. Stable output so pauses for about 6 s, and then advances by 0.8 s per second, as before the kill.
+
+| Attempt | Stable output in 10 s | Verdict |
+|---|---|---|
+| None | 2.1 s | |
+| Take over after 1 s | 4.4 s | Not enough |
+| Copy every second | 4.4 s | Not enough |
+| Both | Passes | Not kept. It transfers and checkpoints each state up to four times as often, while live rows are already late ([K31](K31-late-rows-after-healing.md)). That cost was not measured. |
+| Every replica redoes | Passes | Not kept. It doubles the work of every correction ([K32](K32-slow-correction.md)). |
+
+Test, expected to fail: `OverloadLatenessTest.correctionContinuesWhereItsReplicaFailed`.

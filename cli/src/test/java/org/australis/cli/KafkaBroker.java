@@ -85,7 +85,7 @@ transaction.state.log.min.isr=1
         startProcess();
     }
 
-    /** Starts broker 2 of the same cluster. This broker, number 1, remains the only controller. */
+    /** Starts or restarts broker 2 of the same cluster. This broker, number 1, remains the only controller. */
     CommandProcess startSecondBroker() throws Exception {
         Path file = Files.writeString(
                 directory.resolve("second.properties"),
@@ -156,7 +156,7 @@ transaction.state.log.min.isr=1
     }
 
     private void formatStorage(Path configFile) {
-        String[] arguments = {"format", "--cluster-id=" + clusterId, "--config=" + configFile};
+        String[] arguments = {"format", "--cluster-id=" + clusterId, "--config=" + configFile, "--ignore-formatted"};
         assertThat(StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream())))
                 .isZero();
     }

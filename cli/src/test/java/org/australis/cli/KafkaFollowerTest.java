@@ -16,18 +16,33 @@ import org.junit.jupiter.api.Timeout;
 class KafkaFollowerTest extends SingleNodeFixture {
     @Test
     void theClockDoesNotPassARecordThatWaitsForAKilledFollower() throws Exception {
-        createTable("followed", 1);
-        try (KafkaBroker broker = new KafkaBroker(directory.resolve("kafka"));
+        checkRecordAfterKill("followed", List.of(1), false);
+    }
+
+    @Test
+    void agentFollowsTheFailoverOfItsGroupCoordinator() throws Exception {
+        checkRecordAfterKill("failover", List.of(2, 1), false);
+    }
+
+    @Test
+    void agentContinuesWhenTheOnlyCopyOfItsOffsetsReturns() throws Exception {
+        checkRecordAfterKill("restarted", List.of(2), true);
+    }
+
+    /** Kills broker 2, the topic's follower. The first of {@code offsetBrokerIds} is the group's coordinator. */
+    private void checkRecordAfterKill(String table, List<Integer> offsetBrokerIds, boolean restartsBroker)
+            throws Exception {
+        createTable(table, 1);
+        try (KafkaBroker broker = new KafkaBroker(directory.resolve(table));
                 CommandProcess follower = broker.startSecondBroker();
                 KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
             broker.createTopic(new NewTopic("followed", Map.of(0, List.of(1, 2))));
-            // Kafka could otherwise place the only copy of the offsets on the broker that is killed.
-            broker.createTopic(new NewTopic("__consumer_offsets", Map.of(0, List.of(1))));
+            broker.createTopic(new NewTopic("__consumer_offsets", Map.of(0, offsetBrokerIds)));
             // The tombstone opens the producer's connection.
             producer.send(new ProducerRecord<>("followed", null)).get();
             try (CommandProcess agent = startCommand(
                     "ingest",
-                    "followed",
+                    table,
                     "--topic=followed",
                     "--group=followed",
                     "--max-lag=1s",
@@ -39,8 +54,11 @@ class KafkaFollowerTest extends SingleNodeFixture {
                                 "followed",
                                 "{\"ts\":\"" + Instant.now().truncatedTo(ChronoUnit.MILLIS) + "\",\"id\":1,\"n\":1}"))
                         .get();
-                assertThat(agent.waitForOutput("rows read 1|is late").group()).isEqualTo("rows read 1");
-                agent.waitForOutput("acknowledged 1");
+                try (CommandProcess _ = restartsBroker ? broker.startSecondBroker() : null) {
+                    assertThat(agent.waitForOutput("rows read 1|is late").group())
+                            .isEqualTo("rows read 1");
+                    agent.waitForOutput("acknowledged 1");
+                }
             }
         }
     }

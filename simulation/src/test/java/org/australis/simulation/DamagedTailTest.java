@@ -28,10 +28,20 @@ class DamagedTailTest {
 
         laggingReplica.restart();
         laggingReplica.delayBackground(8 * SECOND);
-        simulation.runFor(10 * SECOND);
+        // A recomputation from the input would hide a copied hole. Its version is deleted once it has been copied.
+        boolean hasRepairVersion = simulation
+                .getWorld()
+                .tryRunUntil(
+                        () -> simulation
+                                        .getCluster()
+                                        .getCatalog()
+                                        .list(QueryEntry.KIND)
+                                        .size()
+                                > 1,
+                        10 * SECOND);
 
+        assertThat(hasRepairVersion).isFalse();
         simulation.verify();
-        // A recomputation from the input would add a version, and would hide a copied hole.
         assertThat(simulation.getCluster().getCatalog().list(QueryEntry.KIND))
                 .extracting(QueryEntry::name)
                 .containsExactlyInAnyOrder(Scenarios.EVENTS.name(), "audit");

@@ -20,6 +20,7 @@ import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
+import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,7 @@ class LaneTest {
     private static final Schema SCHEMA = Schema.of(new Field("ts", DataType.TIMESTAMP));
     private static final MissingInput SITE =
             new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("x"), "", 0);
+    private static final MissingInput IDENTITY = MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0);
 
     private final Lane lane = createLane();
 
@@ -70,8 +72,8 @@ class LaneTest {
     @Test
     void inputThatIsAbsentBelowTheStableFrontierIsNotStable() {
         assertThat(runStep(new TickInput(true), SECOND, SECOND).missing())
-                .map(entry -> entry.withSpans(Map.of()))
-                .containsExactly(SITE);
+                .containsExactly(SITE.withSpans(
+                        Map.of("x", AbsentSpans.createOpenSpan(0, 0).addConsumer(IDENTITY.fragment(), SECOND))));
     }
 
     @Test
@@ -103,16 +105,8 @@ class LaneTest {
                 List.of(count));
         Supplier<PipelineFactory> compiler =
                 () -> PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20));
-        FragmentProgram program = new FragmentProgram(
-                "test",
-                compiler.get(),
-                compiler,
-                0,
-                SECOND,
-                MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0),
-                1000,
-                List.of(),
-                1);
+        FragmentProgram program =
+                new FragmentProgram("test", compiler.get(), compiler, 0, SECOND, IDENTITY, 1000, List.of(), 1);
         return Lane.createEmpty(program, 0);
     }
 }

@@ -27,6 +27,7 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WideRowStepTest {
     private static final int SEGMENT_ROW_COUNT = 10;
@@ -34,7 +35,13 @@ class WideRowStepTest {
     @ParameterizedTest
     @CsvSource({"1, 40000, 500", "999, 0, 3000"})
     void stepOfWideRowsHasABoundedSize(int textColumnCount, int textLength, int rowCount) {
-        checkSteps(textColumnCount, textLength, rowCount);
+        checkSteps(textColumnCount, textLength, rowCount, false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
+    void rowsOfOneTimestampAreReadInBoundedMemory() {
+        checkSteps(1, 1_000_000, SEGMENT_ROW_COUNT, true);
     }
 
     @Test
@@ -89,13 +96,16 @@ class WideRowStepTest {
         return store;
     }
 
-    private static void checkSteps(int textColumnCount, int textLength, int rowCount) {
+    private static void checkSteps(int textColumnCount, int textLength, int rowCount, boolean hasEqualTimes) {
         List<Field> fields = new ArrayList<>(List.of(new Field("ts", DataType.TIMESTAMP)));
         IntStream.range(0, textColumnCount).forEach(index -> fields.add(new Field("c" + index, DataType.VARCHAR)));
         Schema schema = new Schema(fields);
         PartitionStore store = createStore(new SimulatedWorld(1), schema, 1);
         for (int from = 0; from < rowCount; from += SEGMENT_ROW_COUNT) {
-            store.append(createSegment(schema, 0, from, "x".repeat(textLength), false), null, PartitionView.NO_ORIGIN);
+            store.append(
+                    createSegment(schema, 0, from, "x".repeat(textLength), hasEqualTimes),
+                    null,
+                    PartitionView.NO_ORIGIN);
         }
 
         int readRowCount = 0;

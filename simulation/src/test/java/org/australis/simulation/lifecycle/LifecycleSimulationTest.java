@@ -28,4 +28,9 @@ class LifecycleSimulationTest {
         assertThat(new LifecycleSimulation(seed).run())
                 .contains("created query audit_markers", "created query audit_readings");
     }
+
+    @Test
+    void replacementOfAFailedQueryLeavesNoGap() {
+        recordsFollowFromTheAcknowledgedRowsAndTheReplies(7341804);
+    }
 }

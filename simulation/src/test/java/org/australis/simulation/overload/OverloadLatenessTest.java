@@ -6,6 +6,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.SubscriberHistory;
@@ -128,6 +129,26 @@ class OverloadLatenessTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K38", withExceptions = AssertionError.class)
+    void correctionContinuesWhereItsReplicaFailed() {
+        startCluster(SCENARIO, 0.7);
+        long splitTime = simulation.getEventTime();
+        splitRegion(120);
+        SubscriberHistory subscriber = simulation.getSubscriber(HOP, "r1");
+        if (!world.tryRunUntil(() -> subscriber.getStableFrontier() > splitTime + 80 * SECOND, 600 * SECOND)) {
+            throw new IllegalStateException("the correction has not begun");
+        }
+        long frontier = subscriber.getStableFrontier();
+        cluster.listFragmentStatuses().stream()
+                .filter(status -> status.queryId() == findQueryId(HOP) && status.stableFrontier() >= frontier)
+                .findFirst()
+                .ifPresent(status -> world.getProcess(status.node()).kill());
+        simulation.runFor(10 * SECOND);
+
+        assertThat(subscriber.getStableFrontier() - frontier).isGreaterThan(5 * SECOND);
+    }
+
+    @Test
     @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
     void lastingOverloadSlowsTheSources() {
         OverloadResult result = new OverloadSimulation(3, 150, List.of(Trigger.SLOW_CPU), _ -> {}).measureOverload();
@@ -140,6 +161,14 @@ class OverloadLatenessTest {
         cluster = new LoadedCluster(world, scenario);
         simulation = cluster.getSimulation();
         Calibration.calibrateCluster(cluster, utilization);
+    }
+
+    private long findQueryId(QuerySpec query) {
+        return simulation
+                .getCluster()
+                .getCatalog()
+                .get(QueryEntry.KIND, query.name())
+                .id();
     }
 
     private void splitRegion(int seconds) {
