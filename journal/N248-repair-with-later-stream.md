@@ -9,5 +9,7 @@ Status: open
 - **Fixed: a later stream.** The repair reads only the streams that `RecordEndEntry` counts, and the ingest log omits the rows of the others.
   `lastMembershipVersion` could not do that: a stream that is created while no query runs gets no new membership version.
 - **Open: an earlier release.** It stored nothing that tells which streams existed. A guess could change stable rows, which is worse than the error.
+- **Not built.** Recomputing with each prefix of the stream list, and accepting the one with the right digest. A block stores no digest of its rows. The checkpoint has one of all output,
+  so a match needs every other block of the record, or all input since its start.
 - **Tests.** `RecomputedRecordTest.lostFirstBlockIsRecomputedWithoutALaterStream`, and `lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputed`, which is expected to fail.
   `readerOfAQueryThatAnEarlierReleaseDroppedGetsEveryRowOrTheGap` fails if that reader waits instead of getting the error.

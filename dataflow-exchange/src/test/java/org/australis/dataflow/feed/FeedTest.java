@@ -54,6 +54,34 @@ class FeedTest {
     }
 
     @Test
+    void largeSegmentsAmongSmallOnesSurviveTrimsAndRecovery() {
+        SplittableRandom random = new SplittableRandom(3);
+        Feed feed = new Feed(storage, "feed", 0);
+        for (int step = 0; step < 40; step++) {
+            long from = feed.getStableFrontier();
+            boolean isLarge = random.nextInt(4) == 0;
+            long to = from + (isLarge ? 6000 : 3);
+            Segment segment = createSegment(from, to, 0);
+            assertThat(segment.isLarge()).isEqualTo(isLarge);
+            feed.accept(segment, false);
+            long start = feed.getRetainedFrom();
+            if (random.nextInt(4) == 0) {
+                world.runUntil(feed.sync()::isDone, Timestamps.SECOND);
+                feed.close();
+                feed = new Feed(storage, "feed", start);
+            }
+
+            assertThat(feed.read(start, to).stream()
+                            .mapToLong(part -> part.decodeRows().rowCount())
+                            .sum())
+                    .isEqualTo(100 * (to - start));
+            if (random.nextBoolean()) {
+                feed.trim(to - random.nextInt(5));
+            }
+        }
+    }
+
+    @Test
     void keepsTheBestVersionOfEachTimestampWhateverTheEdgesAndOrder() {
         SplittableRandom random = new SplittableRandom(5);
         Feed feed = new Feed(storage, "feed", 0);
