@@ -9,3 +9,13 @@ Status: open
   to recover, against 349 s, and a stable frontier stood still for 66 s. In a trace of that seed the host was saturated throughout, at first mostly by tentative lanes.
 - **Fix.** Not attempted: the stable lanes wait for a core.
 - **Test.** Two tests of `OverloadLatenessTest` and three of `OverloadSimulationTest` are expected to fail.
+
+## Cost of the fixes since cc10a336
+
+Alternating runs of `bench skywatch --scenario restart-all --warmup 20s --retention 2m --seed 640272`, with 300 nodes on 32 otherwise idle virtual cores.
+The recovery saturates them. Every run passed its gate and had no untrue row. The cost was not traced to a fix.
+
+| | Late rows | Worst, s | Correction, s | Cores before the fault |
+|---|---|---|---|---|
+| cc10a336 | 342,405; 159,907; 225,222 | 64; 52; 56 | 69; 54; 61 | 15.9; 10.4; 11.1 |
+| bac05b94 | 500,257; 623,267; 612,010 | 92; 105; 92 | 104; 121; 104 | 12.7; 12.8; 12.7 |
