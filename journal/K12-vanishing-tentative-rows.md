@@ -20,7 +20,7 @@ Ruled out: Python takes a version whose label has only `backlog` or `uncommitted
 
 | Case | Cause |
 |---|---|
-| The absent spans are overstated | A stage unites those of all segments within its lookback, also of different upstream versions and of the partitions of a later stage. A reader has at most 8 spans of a site. |
+| The absent spans are overstated | A site counts as absent if one of its streams is. A reader has at most 8 spans of a site. A stage whose inputs have different windows counts whole segments. |
 | A site is added | A replica that does not know the site omits it from its label. |
 | A stage omits reachable input | It follows one of two incomparable versions, by their weight. |
 | Another HTTP program reconnects, or Python does with rows beyond a replacement that is not yet stable | The next node does not know what was delivered, and an event does not name the version that produced it. |
@@ -53,6 +53,23 @@ Afterwards 7 of 2,000 seeds lost a tuple, and 4 of those after a correction for 
 its input have shrunk. An aggregate has two versions more often.
 
 Sites that are often late make that cost large: [N443](N443-cost-of-absent-spans.md).
+
+## Exact spans
+
+22 of 5,000 seeds still lost a tuple. With only `TUMBLE` and `HOP` queries under crashes, splits and silence, 18 of 195 seeds did. In the traced ones, the two
+versions had equal spans but different input. There were four causes:
+
+| Cause | Fix |
+|---|---|
+| A stage applied the label of one segment to its whole lookback, although earlier segments came from a version over more input. | `AbsentSpanTracker` clips each label to the event times that affect the rows that were read. A step ends where the spans change. |
+| A gap in a scan's feed counted for the pane that was open at its end, which arrives whole. | An absence counts only for the panes that end in it. |
+| `Feed.labelAsImprovement` gave a revision the spans of the stored version. | The revision keeps its own. |
+| Beyond 8 spans, the newest were joined, which are those that revisions change. | The oldest are joined. |
+
+Afterwards none of 400 such seeds lost a tuple, those 195 included. Tests: `AbsenceTrackerTest`, `RevisionLabelTest`, and seed 34 of `RandomSimulationTest`.
+
+`AbsentSpans.clipEnd` could also keep an empty part, which the codec decoded as open-ended. That overstated a span, but never changed the named sites. Such parts are
+now dropped (`LabelSizeTest`).
 
 **Failed attempt.** A prototype kept an incomplete version unless its own replica revised it, or the new one had all of its rows. In 31 seeds
 it kept a further version 4,061 times, and it missed a replica whose own input shrinks.

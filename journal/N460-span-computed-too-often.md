@@ -3,8 +3,8 @@
 Status: open
 
 - **Found by** a developer, a model, with the consecutive seeds of [C4](C4-overload-exemptions.md).
-- **Symptom.** In `soak 1 1 --overload`, a replica computes one span 4 times, against 3. The output is right.
+- **Symptom.** In `soak 4 1 --overload`, a replica computes one span 4 times, against 3. The output is right.
 - **Cause.** In the traced seeds, a late stage of a chain revised a span twice, or a scan recomputed it three times. [K10](K10-mixed-lineages.md) allows a
   repeated revision in an overload if the newest rows would otherwise be withheld, which is the likely reason for the former.
-- **Fix.** Not attempted.
-- **Tests.** Two tests of `OverloadSimulationTest` are expected to fail.
+- **Fix.** Not attempted. Since the [absent spans are exact](K12-vanishing-tentative-rows.md#exact-spans), the seeds 1, 7 and 51 are within the budget.
+- **Test.** `OverloadSimulationTest.queryOnOneCoreComputesASpanAtMostThreeTimes` is expected to fail.

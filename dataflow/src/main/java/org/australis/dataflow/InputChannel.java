@@ -5,6 +5,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.exchange.OpenWindows;
@@ -25,8 +26,6 @@ final class InputChannel implements InputProgress {
     private final Supplier<List<String>> replicaSupplier;
     private boolean mustBeContinuous;
     private OpenWindows windows = OpenWindows.NONE;
-    private long gapStart = Timestamps.BEGINNING;
-    private long gapReadEnd = Timestamps.BEGINNING;
 
     /**
      * Creates a channel.
@@ -63,6 +62,11 @@ final class InputChannel implements InputProgress {
     void setOpenWindows(OpenWindows newWindows) {
         windows = newWindows;
         receiver.setOpenWindows(newWindows);
+    }
+
+    /** As {@code FragmentInput.getRowGrid}. */
+    TimeGrid getRowGrid() {
+        return windows.grid();
     }
 
     /** As {@code FragmentInput.listLineages}. */
@@ -133,17 +137,9 @@ final class InputChannel implements InputProgress {
             missing.add(
                     feed.findGaps(from, to).isEmpty()
                             ? describeAbsence().withCause(MissingInput.Cause.BACKLOG)
-                            : describeGap(from, to));
+                            : describeAbsence()
+                                    .withSpan(AbsentSpans.createOpenSpan(Timestamps.BEGINNING, windows.lookback())));
         }
-    }
-
-    /** A gap that includes the end of a window lacks that whole window. The result changes at most once while a lane reads one gap. */
-    private MissingInput describeGap(long from, long to) {
-        gapStart = from == gapReadEnd ? gapStart : from;
-        gapReadEnd = to;
-        long absentFrom =
-                windows.grid().roundDown(to) > gapStart ? windows.grid().roundDown(gapStart) : gapStart;
-        return describeAbsence().withSpan(AbsentSpans.createOpenSpan(absentFrom, windows.lookback()));
     }
 
     void close() {

@@ -14,6 +14,7 @@ import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.FeedReceiver;
@@ -63,6 +64,7 @@ final class StageInputs implements FragmentInput {
 
     private final SUnion union;
     private final InputResets resets;
+    private TimeGrid rowGrid = TimeGrid.FINEST;
     private boolean hasBusyProducer;
     private boolean isFetchPostponed;
 
@@ -138,6 +140,9 @@ final class StageInputs implements FragmentInput {
         if (readsScan()) {
             addQueryProgress(producers);
         }
+        List<TimeGrid> grids =
+                channels.stream().map(InputChannel::getRowGrid).distinct().toList();
+        rowGrid = grids.size() == 1 ? grids.getFirst() : TimeGrid.FINEST;
         allChannels = Stream.concat(channels.stream(), progress.getChannels().stream())
                 .toList();
         unionInputs = Stream.<InputProgress>concat(channels.stream(), Stream.of(progress))
@@ -401,6 +406,11 @@ final class StageInputs implements FragmentInput {
             end = channel.getFeed().findAbsenceChange(from, end);
         }
         return end;
+    }
+
+    @Override
+    public TimeGrid getRowGrid() {
+        return rowGrid;
     }
 
     @Override

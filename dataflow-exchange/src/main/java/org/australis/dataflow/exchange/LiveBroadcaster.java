@@ -325,13 +325,11 @@ public final class LiveBroadcaster {
 
     private static void sendEntry(Subscriber subscriber, Entry entry) {
         if (entry.message() instanceof FeedMessage.Data data && !data.segment().isStable()) {
-            if (data.segment().missing().equals(subscriber.lastMissing)) {
-                subscriber.session.send(FeedMessage.Continuation.of(data)::write);
-                return;
-            }
+            subscriber.session.send(data.compressLabel(subscriber.lastMissing)::write);
             subscriber.lastMissing = data.segment().missing();
+        } else {
+            subscriber.session.send(entry);
         }
-        subscriber.session.send(entry);
     }
 
     private void expireHistory() {

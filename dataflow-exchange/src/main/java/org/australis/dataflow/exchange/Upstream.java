@@ -238,10 +238,7 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onMessage(Session source, WireReader reader) {
-        FeedMessage message = FeedMessage.read(reader);
-        if (message instanceof FeedMessage.Continuation continuation && !lastMissing.isEmpty()) {
-            message = continuation.withMissing(lastMissing);
-        }
+        FeedMessage message = FeedMessage.read(reader).expandLabel(lastMissing);
         if (LOG.isTraceEnabled()) {
             LOG.trace("{} from {}: {}", receiver.getFeedId(), nodeName, message);
         }

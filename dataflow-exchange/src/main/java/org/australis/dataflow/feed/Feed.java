@@ -226,7 +226,8 @@ public final class Feed {
         for (Segment old : overlay.findOverlapping(revision.from(), revision.to())) {
             int oldWeight = MissingInputs.weighAbsentInput(old.missing());
             if (oldWeight < weight && MissingInputs.coversAbsentInput(old.missing(), revision.missing())) {
-                parts.add(revision.slice(old.from(), old.to()).withMissing(old.missing()));
+                parts.add(revision.slice(old.from(), old.to())
+                        .withMissing(MissingInputs.copySiteSpans(old.missing(), revision.missing())));
             }
         }
         return parts;
@@ -341,7 +342,8 @@ public final class Feed {
             if (cursor > from
                     && (segment.from() > cursor
                             || !lineage.isContinuedBy(segment.getLineage(), cursor)
-                            || !MissingInputs.haveSameAbsentInput(segment.missing(), missing))) {
+                            || !MissingInputs.haveSameAbsentInput(segment.missing(), missing)
+                            || !MissingInputs.haveEquivalentSpans(segment.missing(), missing, from))) {
                 return cursor;
             }
             missing = segment.missing();

@@ -5,6 +5,7 @@ import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
 
 /** A message from a producer to a consumer. */
 public sealed interface FeedMessage {
@@ -18,18 +19,21 @@ public sealed interface FeedMessage {
      * @param originNanos on the producer's monotonic clock, or {@link OriginTimeline#NO_ORIGIN}
      * @param isRevision whether it supersedes what this producer sent for the span before
      */
-    record Data(Segment segment, long originNanos, boolean isRevision) implements FeedMessage {}
-
-    /** A tentative segment that lacks the same input as the previous tentative one of its session, and is sent without the list. */
-    record Continuation(Data unlabeled) implements FeedMessage {
-        public Data withMissing(List<MissingInput> missing) {
-            return new Data(unlabeled.segment().withMissing(missing), unlabeled.originNanos(), unlabeled.isRevision());
+    record Data(Segment segment, long originNanos, boolean isRevision) implements FeedMessage {
+        /** Returns the message that a live session sends for this tentative segment, after one with {@code previousLabel}. */
+        public FeedMessage compressLabel(List<MissingInput> previousLabel) {
+            return segment.missing().equals(previousLabel)
+                    ? new Continuation(withMissing(List.of()))
+                    : withMissing(MissingInputs.omitUnchangedSpans(segment.missing(), previousLabel));
         }
 
-        public static Continuation of(Data data) {
-            return new Continuation(new Continuation(data).withMissing(List.of()));
+        private Data withMissing(List<MissingInput> missing) {
+            return new Data(segment.withMissing(missing), originNanos, isRevision);
         }
     }
+
+    /** A tentative segment that lacks the same input as the previous tentative one of its session, and is sent without the list. */
+    record Continuation(Data unlabeled) implements FeedMessage {}
 
     /**
      * The producer's condition. A live stable segment also announces its end as the stable frontier.
@@ -77,6 +81,19 @@ public sealed interface FeedMessage {
 
     /** The query has a later version, which produces the output from {@code boundary} on. */
     record Replaced(long boundary) implements FeedMessage {}
+
+    /** The inverse of {@link Data#compressLabel}. Any other message is returned unchanged. */
+    default FeedMessage expandLabel(List<MissingInput> previousLabel) {
+        return switch (this) {
+            case Continuation continuation
+            when !previousLabel.isEmpty() -> continuation.unlabeled().withMissing(previousLabel);
+            case Data data
+            when !data.segment().isStable() ->
+                data.withMissing(
+                        MissingInputs.restoreOmittedSpans(data.segment().missing(), previousLabel));
+            default -> this;
+        };
+    }
 
     default void write(WireWriter writer) {
         switch (this) {

@@ -1,6 +1,7 @@
 package org.australis.dataflow.feed;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class MissingInputCodec {
     private static final MissingInput.Cause[] CAUSES = MissingInput.Cause.values();
     private static final int CACHE_SIZE = 512;
+
+    /** The optional fields of a part. Without them, it has the reader and the lookback of the previous part, and no end. */
+    private static final int READER_FLAG = 1;
+
+    private static final int LOOKBACK_FLAG = 2;
+    private static final int END_FLAG = 4;
 
     private static final SpanTag[] SPAN_TAGS = SpanTag.values();
 
@@ -94,7 +101,7 @@ final class MissingInputCodec {
             AbsentSpans span = entry.spans().get(key);
             writer.writeEnum(span == null ? SpanTag.NONE : span.equals(previous) ? SpanTag.REPEATED : SpanTag.NEW);
             if (span != null && !span.equals(previous)) {
-                writer.writeList(span.parts(), (target, part) -> writePart(target, part, entry.since()));
+                writeParts(writer, span.parts(), entry.since());
                 previous = span;
             }
         }
@@ -106,9 +113,7 @@ final class MissingInputCodec {
         for (String key : entry.listSpanKeys()) {
             SpanTag tag = reader.readEnum(SPAN_TAGS);
             if (tag != SpanTag.NONE) {
-                span = tag == SpanTag.NEW
-                        ? new AbsentSpans(List.copyOf(reader.readList(source -> readPart(source, entry.since()))))
-                        : span;
+                span = tag == SpanTag.NEW ? readParts(reader, entry.since()) : span;
                 if (span == null) {
                     throw reader.createError("the absent spans of '" + key + "' repeat no earlier ones");
                 }
@@ -118,19 +123,43 @@ final class MissingInputCodec {
         return spans;
     }
 
-    /** The differences wrap around. A part is never empty, so the length 0 stands for an open end. */
-    private static void writePart(WireWriter writer, AbsentSpans.Part part, long baseTime) {
-        writer.writeInt(part.readerId());
-        writer.writeSignedVarLong(part.from() - baseTime);
-        writer.writeSignedVarLong(part.to() == Timestamps.END ? 0 : part.to() - part.from());
-        writer.writeVarLong(part.lookback());
+    /** Each time is written as its difference from the previous one, which wraps around. */
+    private static void writeParts(WireWriter writer, List<AbsentSpans.Part> parts, long baseTime) {
+        writer.writeVarLong(parts.size());
+        AbsentSpans.Part previous = new AbsentSpans.Part(0, baseTime, baseTime, 0);
+        for (AbsentSpans.Part part : parts) {
+            boolean hasNewReader = part.readerId() != previous.readerId();
+            boolean hasNewLookback = part.lookback() != previous.lookback();
+            writer.writeByte((hasNewReader ? READER_FLAG : 0)
+                    | (hasNewLookback ? LOOKBACK_FLAG : 0)
+                    | (part.to() != Timestamps.END ? END_FLAG : 0));
+            if (hasNewReader) {
+                writer.writeInt(part.readerId());
+            }
+            writer.writeSignedVarLong(part.from() - previous.from());
+            if (part.to() != Timestamps.END) {
+                writer.writeSignedVarLong(part.to() - part.from());
+            }
+            if (hasNewLookback) {
+                writer.writeVarLong(part.lookback());
+            }
+            previous = part;
+        }
     }
 
-    private static AbsentSpans.Part readPart(WireReader reader, long baseTime) {
-        int readerId = reader.readInt();
-        long from = baseTime + reader.readSignedVarLong();
-        long length = reader.readSignedVarLong();
-        return new AbsentSpans.Part(readerId, from, length == 0 ? Timestamps.END : from + length, reader.readVarLong());
+    private static AbsentSpans readParts(WireReader reader, long baseTime) {
+        List<AbsentSpans.Part> parts = new ArrayList<>();
+        AbsentSpans.Part part = new AbsentSpans.Part(0, baseTime, baseTime, 0);
+        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+            int flags = reader.readByte();
+            int readerId = (flags & READER_FLAG) != 0 ? reader.readInt() : part.readerId();
+            long from = part.from() + reader.readSignedVarLong();
+            long to = (flags & END_FLAG) != 0 ? from + reader.readSignedVarLong() : Timestamps.END;
+            part = new AbsentSpans.Part(
+                    readerId, from, to, (flags & LOOKBACK_FLAG) != 0 ? reader.readVarLong() : part.lookback());
+            parts.add(part);
+        }
+        return new AbsentSpans(List.copyOf(parts));
     }
 
     private static MissingInput readEntry(WireReader reader) {

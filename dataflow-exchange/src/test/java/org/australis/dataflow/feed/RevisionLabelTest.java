@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.australis.core.batch.Batch;
+import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.testkit.SimulatedWorld;
@@ -26,6 +27,16 @@ class RevisionLabelTest {
         return feed.labelAsImprovement(Segment.create(0, 10, Batch.EMPTY, revised)).stream()
                 .map(Segment::missing)
                 .toList();
+    }
+
+    @Test
+    void storedLabelGetsTheAbsentSpansOfTheRevision() {
+        MissingInput site = describeSites("r01", "0").withSpan(AbsentSpans.createOpenSpan(-5, 20));
+        List<MissingInput> stored = List.of(site.withReturned(true)
+                .withSpan(AbsentSpans.createOpenSpan(-9, 20).clipEnd(0)));
+
+        assertThat(listRevisionLabels(stored, List.of(site)))
+                .containsExactly(List.of(site), List.of(site.withReturned(true)));
     }
 
     @Test

@@ -2,14 +2,18 @@ package org.australis.dataflow.lane;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
@@ -26,51 +30,34 @@ final class AbsenceTracker {
             this.until = until;
         }
 
-        /** Ends the spans of input that was absent up to the last step. */
-        void closeSpans() {
-            Map<String, AbsentSpans> spans = new HashMap<>(input.spans());
-            spans.replaceAll((_, span) -> span.clipEnd(until));
-            input = input.withSpans(spans);
-        }
-
-        /** Adds the spans of {@code entry}. If it has none, its input is absent from {@code from} on. */
-        void addSpans(MissingInput entry, long from, String fragmentName, long lookback) {
-            Map<String, AbsentSpans> spans = new HashMap<>(input.spans());
-            spans.replaceAll((_, span) -> span.removeExpiredParts(from));
-            for (String key : entry.listSpanKeys()) {
-                AbsentSpans span = entry.spans().getOrDefault(key, AbsentSpans.createOpenSpan(from, 0));
-                spans.merge(key, span.addConsumer(fragmentName, lookback), AbsentSpans::extendOver);
-            }
-            input = input.withSpans(spans);
+        void extendSince(long since) {
+            input = input.withSince(Math.min(input.since(), since));
         }
     }
 
-    private final String fragmentName;
     private final long lookback;
-    /** The keys have no {@code since} and no spans, so input that is absent again and again has one entry. */
-    private final Map<MissingInput, Absence> absences = new LinkedHashMap<>();
+    /** Ordered by {@code until}. The keys have no {@code since} and no spans, so input that is absent again and again has one entry. */
+    private final SequencedMap<MissingInput, Absence> absences = new LinkedHashMap<>();
 
-    /** The spans of each region and fragment. They are apart from {@link #absences}, which has an entry for each subset of sites. */
-    private final Map<MissingInput, Absence> spansBySubject = new LinkedHashMap<>();
+    private final AbsentSpanTracker spans;
 
     /** The merged inputs of {@link #absences}, or null after a change. */
     private @Nullable List<MissingInput> mergedInputs;
 
     /** The absent input of the last step, and its entries. Most steps lack the same as their predecessor. */
-    private List<MissingInput> lastAbsent = List.of();
+    private @Nullable List<MissingInput> lastAbsent;
 
     private final List<Absence> lastAbsences = new ArrayList<>();
 
     /** {@code fragmentName} is empty for a scan. */
     AbsenceTracker(String fragmentName, long lookback) {
-        this.fragmentName = fragmentName;
+        spans = new AbsentSpanTracker(fragmentName, lookback);
         this.lookback = lookback;
     }
 
     void addAll(AbsenceTracker other) {
         other.absences.forEach((key, absence) -> absences.put(key, new Absence(absence.input, absence.until)));
-        other.spansBySubject.forEach((key, spans) -> spansBySubject.put(key, new Absence(spans.input, spans.until)));
-        spansBySubject.values().forEach(Absence::closeSpans);
+        spans.addAll(other.spans);
         mergedInputs = null;
     }
 
@@ -79,22 +66,22 @@ final class AbsenceTracker {
     }
 
     /** Records a step, and returns the absent input that affects its output. */
-    List<MissingInput> recordStep(List<MissingInput> missing, long from, long to) {
+    List<MissingInput> recordStep(List<MissingInput> missing, long from, long to, TimeGrid rowGrid) {
         List<MissingInput> absent = new ArrayList<>(missing);
         absent.removeIf(entry -> entry.cause() != MissingInput.Cause.ABSENT);
         if (!absent.equals(lastAbsent)) {
             removeExpired(from);
-            lastAbsent.forEach(entry -> getSpans(entry).closeSpans());
+            spans.recordChange(absent, from, rowGrid);
             lastAbsent = absent;
             lastAbsences.clear();
             for (MissingInput entry : absent) {
                 Absence absence = absences.computeIfAbsent(
                         createKey(entry), key -> new Absence(key.withSince(entry.since()), to));
-                absence.input = absence.input.withSince(Math.min(absence.input.since(), entry.since()));
+                absence.extendSince(entry.since());
+                absences.putLast(createKey(entry), absence);
                 lastAbsences.add(absence);
-                getSpans(entry).addSpans(entry, from, fragmentName, lookback);
-                lastAbsences.add(getSpans(entry));
             }
+            removeSuperseded();
             mergedInputs = null;
         }
         lastAbsences.forEach(absence -> absence.until = to);
@@ -104,7 +91,7 @@ final class AbsenceTracker {
                             .map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to))
                             .toList())
                     .stream()
-                    .map(this::attachSpans)
+                    .map(spans::attachSpans)
                     .collect(Collectors.toUnmodifiableList());
         }
         return mergedInputs;
@@ -136,26 +123,27 @@ final class AbsenceTracker {
         return end;
     }
 
-    private Absence getSpans(MissingInput entry) {
-        return spansBySubject.computeIfAbsent(
-                new MissingInput(
-                        entry.cause(),
-                        entry.table(),
-                        entry.region(),
-                        List.of(),
-                        entry.fragment(),
-                        Timestamps.BEGINNING),
-                key -> new Absence(key, Timestamps.BEGINNING));
-    }
-
-    private MissingInput attachSpans(MissingInput entry) {
-        Map<String, AbsentSpans> spans = new HashMap<>(getSpans(entry).input.spans());
-        spans.keySet().retainAll(Set.copyOf(entry.listSpanKeys()));
-        return entry.withSpans(spans);
-    }
-
     private static MissingInput createKey(MissingInput entry) {
         return entry.withSince(Timestamps.BEGINNING).withSpans(Map.of());
+    }
+
+    /** Removes each past absence whose sites were all absent later too, so that a region has at most one per site. */
+    private void removeSuperseded() {
+        Map<List<String>, Set<String>> laterSitesByRegion = new HashMap<>();
+        Map<List<String>, Absence> nextAbsenceByRegion = new HashMap<>();
+        for (Iterator<Absence> iterator = absences.sequencedValues().reversed().iterator(); iterator.hasNext(); ) {
+            Absence absence = iterator.next();
+            if (absence.input.sites().isEmpty() || lastAbsences.contains(absence)) {
+                continue;
+            }
+            List<String> region = List.of(absence.input.table(), absence.input.region());
+            if (laterSitesByRegion.computeIfAbsent(region, _ -> new HashSet<>()).addAll(absence.input.sites())) {
+                nextAbsenceByRegion.put(region, absence);
+            } else {
+                Objects.requireNonNull(nextAbsenceByRegion.get(region)).extendSince(absence.input.since());
+                iterator.remove();
+            }
+        }
     }
 
     private void removeExpired(long time) {

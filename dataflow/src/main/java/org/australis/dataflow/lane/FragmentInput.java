@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.protocol.feed.MissingInput;
@@ -42,6 +43,11 @@ public interface FragmentInput {
      */
     default long findAbsenceChange(long from, long limit) {
         return limit;
+    }
+
+    /** Returns a grid such that the time of every input row is 1 ns before one of its times. */
+    default TimeGrid getRowGrid() {
+        return TimeGrid.FINEST;
     }
 
     /** Returns the lineage of each channel in a span that ends by {@link #findAbsenceChange}. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -12,6 +13,7 @@ import org.australis.dataflow.feed.Lineage;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
+import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
@@ -236,7 +238,7 @@ public final class Lane {
             if (reset != null && reset.time() == cursor) {
                 releasePipeline();
                 lineages.recordReset(cursor);
-                absences.recordStep(reset.missing(), cursor - 1, cursor);
+                absences.recordStep(reset.missing(), cursor - 1, cursor, input.getRowGrid());
             }
             to = reset != null && cursor < reset.time() ? Math.min(to, reset.time()) : to;
             lineages.beginStep(input.listLineages(cursor, to), cursor);
@@ -255,6 +257,7 @@ public final class Lane {
         private final boolean isCommitted;
         private final List<PortBatch> batches = new ArrayList<>();
         private final List<MissingInput> missing;
+        private final TimeGrid rowGrid;
         private final Pipeline operators;
         private final long previousErrorCount;
         private long boundary;
@@ -266,6 +269,7 @@ public final class Lane {
             this.to = to;
             this.isCommitted = isCommitted;
             missing = readInput();
+            rowGrid = input.getRowGrid();
             stepEnd = Math.max(stepEnd, to);
             interrupted = true;
             operators = getPipeline();
@@ -334,7 +338,7 @@ public final class Lane {
                 return null;
             }
             boundary = chunk.boundary();
-            List<MissingInput> current = trackMissing(missing, from, boundary, isCommitted);
+            List<MissingInput> current = trackMissing(missing, from, boundary, rowGrid, isCommitted);
             Lineage lineage = isCommitted || !program.lineageRole().tracksLineage()
                     ? Lineage.COMPLETE
                     : lineages.finishStep(from, boundary);
@@ -346,7 +350,8 @@ public final class Lane {
                                 current.stream(),
                                 Stream.of(program.identity()
                                         .withCause(MissingInput.Cause.ABSENT)
-                                        .withSince(from)))
+                                        .withSince(from)
+                                        .withSpan(AbsentSpans.ALL_TIMES)))
                         .toList());
             }
             // An unchanged list is sent and stored once.
@@ -368,11 +373,12 @@ public final class Lane {
         }
     }
 
-    private List<MissingInput> trackMissing(List<MissingInput> missing, long from, long to, boolean isCommitted) {
+    private List<MissingInput> trackMissing(
+            List<MissingInput> missing, long from, long to, TimeGrid rowGrid, boolean isCommitted) {
         if (isCommitted && missing.isEmpty() && absences.isEmpty()) {
             return List.of();
         }
-        List<MissingInput> absent = absences.recordStep(missing, from, to);
+        List<MissingInput> absent = absences.recordStep(missing, from, to, rowGrid);
         List<MissingInput> causes = new ArrayList<>();
         lacksCurrentInput = MissingInputs.weighAbsentInput(missing) > 0;
         for (MissingInput entry : missing) {

@@ -10,14 +10,23 @@ import org.australis.core.time.Timestamps;
  * The event times of one site or fragment that a segment lacks. The partitions of a stage can lack different ones, so there are parts
  * for each fragment that reads that input.
  *
- * @param parts ordered by reader and time. Those of one reader are disjoint.
+ * @param parts ordered by reader and time. Those of one reader are disjoint, and none is empty.
  */
 public record AbsentSpans(List<Part> parts) {
-    /** A reader's further parts are joined to its last one, which then overstates the absence. */
+    public static final AbsentSpans EMPTY = new AbsentSpans(List.of());
+
+    /** A reader's earlier parts are joined, which overstates the absence where a revision is least likely. */
     private static final int MAX_PARTS_PER_READER = 8;
 
     /** The {@code readerId} of a scan, whose fragment name is empty. */
     private static final int NO_READER = computeReaderId("");
+
+    /** Describes input that is wholly absent, and that no stage has read yet. */
+    public static final AbsentSpans ALL_TIMES = createOpenSpan(Timestamps.BEGINNING, 0);
+
+    private static final Comparator<Part> PART_ORDER = (first, second) -> first.readerId == second.readerId
+            ? Long.compare(first.from, second.from)
+            : Integer.compare(first.readerId, second.readerId);
 
     /**
      * A span that one fragment lacked.
@@ -37,6 +46,15 @@ public record AbsentSpans(List<Part> parts) {
                     && Math.min(to, resultTo) <= other.to;
         }
 
+        /** Returns whether this part's reader was itself absent, during {@code readerAbsence}, wherever this part affects those results. */
+        boolean isHiddenBy(Part readerAbsence, long resultFrom, long resultTo) {
+            long end = lookback == Timestamps.END
+                    ? Timestamps.END
+                    : Timestamps.add(to, Math.max(0, lookback - readerAbsence.lookback));
+            return new Part(readerId, from, end, readerAbsence.lookback)
+                    .isCoveredBy(readerAbsence, resultFrom, resultTo);
+        }
+
         boolean affectsResult(long resultFrom, long resultTo) {
             return from < resultTo && to > Timestamps.subtract(resultFrom, lookback);
         }
@@ -53,24 +71,55 @@ public record AbsentSpans(List<Part> parts) {
 
     /** Returns the union of both. */
     public AbsentSpans extendOver(AbsentSpans other) {
-        return mergeParts(Stream.concat(parts.stream(), other.parts.stream()));
+        if (parts.isEmpty() || equals(other)) {
+            return other;
+        }
+        return other.parts.isEmpty() ? this : mergeParts(Stream.concat(parts.stream(), other.parts.stream()));
     }
 
     /** Returns what is before {@code end}. */
     public AbsentSpans clipEnd(long end) {
-        return mergeParts(
-                parts.stream().map(part -> new Part(part.readerId, part.from, Math.min(part.to, end), part.lookback)));
+        return clipParts(Timestamps.BEGINNING, end);
     }
 
-    /** Returns the parts that affect result times from {@code resultFrom} on. */
-    public AbsentSpans removeExpiredParts(long resultFrom) {
-        return new AbsentSpans(parts.stream()
-                .filter(part -> part.affectsResult(resultFrom, Timestamps.END))
-                .toList());
+    /** Returns what affects the result times from {@code resultFrom} on. */
+    public AbsentSpans clipStart(long resultFrom) {
+        return clipParts(resultFrom, Timestamps.END);
+    }
+
+    /** Returns whether both have the same effect on the result times from {@code resultFrom} on. */
+    public boolean isEquivalentFrom(AbsentSpans other, long resultFrom) {
+        return equals(other) || clipStart(resultFrom).equals(other.clipStart(resultFrom));
+    }
+
+    /** Returns whether a part of the same reader covers {@code part}, as {@link Part#isCoveredBy} defines. */
+    boolean coversPart(Part part, long resultFrom, long resultTo) {
+        for (Part candidate : parts) {
+            if (candidate.readerId == part.readerId && part.isCoveredBy(candidate, resultFrom, resultTo)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private AbsentSpans clipParts(long resultFrom, long end) {
+        List<Part> clipped = new ArrayList<>(parts.size());
+        for (Part part : parts) {
+            long from = Math.max(part.from, Timestamps.subtract(resultFrom, part.lookback));
+            long to = Math.min(part.to, end);
+            if (from < to) {
+                clipped.add(
+                        from == part.from && to == part.to ? part : new Part(part.readerId, from, to, part.lookback));
+            }
+        }
+        return new AbsentSpans(List.copyOf(clipped));
     }
 
     /** Returns these spans as they affect the output of a consumer. {@code fragmentName} is empty for a scan. */
     public AbsentSpans addConsumer(String fragmentName, long consumerLookback) {
+        if (consumerLookback == 0 && parts.stream().noneMatch(part -> part.readerId == NO_READER)) {
+            return this;
+        }
         return mergeParts(parts.stream()
                 .map(part -> new Part(
                         part.readerId == NO_READER ? computeReaderId(fragmentName) : part.readerId,
@@ -81,15 +130,18 @@ public record AbsentSpans(List<Part> parts) {
 
     private static AbsentSpans mergeParts(Stream<Part> parts) {
         List<Part> merged = new ArrayList<>();
-        int readerPartCount = 0;
-        for (Part part : parts.sorted(Comparator.comparingInt(Part::readerId).thenComparingLong(Part::from))
-                .toList()) {
-            readerPartCount = !merged.isEmpty() && merged.getLast().readerId == part.readerId ? readerPartCount : 0;
-            if (readerPartCount == MAX_PARTS_PER_READER || (readerPartCount > 0 && part.from <= merged.getLast().to)) {
-                merged.add(merged.removeLast().extendOver(part));
-            } else {
+        int readerStart = 0;
+        for (Part part : parts.sorted(PART_ORDER).toList()) {
+            if (merged.isEmpty() || merged.getLast().readerId != part.readerId) {
+                readerStart = merged.size();
                 merged.add(part);
-                readerPartCount++;
+            } else {
+                merged.add(
+                        part.from <= merged.getLast().to ? merged.removeLast().extendOver(part) : part);
+            }
+            if (merged.size() - readerStart > MAX_PARTS_PER_READER) {
+                Part second = merged.remove(readerStart + 1);
+                merged.set(readerStart, merged.get(readerStart).extendOver(second));
             }
         }
         return new AbsentSpans(List.copyOf(merged));

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reason why output is not stable.
@@ -90,9 +92,19 @@ public record MissingInput(
 
     /** Returns this entry with {@code span} for each of its sites, or for its fragment. */
     public MissingInput withSpan(AbsentSpans span) {
+        return withComputedSpans(_ -> span);
+    }
+
+    /** Returns this entry with the spans that {@code function} returns for each of {@link #listSpanKeys}, unless that is null. */
+    public MissingInput withComputedSpans(Function<String, @Nullable AbsentSpans> function) {
         Map<String, AbsentSpans> newSpans = new HashMap<>();
-        listSpanKeys().forEach(key -> newSpans.put(key, span));
-        return withSpans(newSpans);
+        for (String key : listSpanKeys()) {
+            AbsentSpans span = function.apply(key);
+            if (span != null) {
+                newSpans.put(key, span);
+            }
+        }
+        return withSpans(Map.copyOf(newSpans));
     }
 
     /** Returns the keys that {@link #spans} can have. */

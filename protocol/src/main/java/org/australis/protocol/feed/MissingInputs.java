@@ -6,11 +6,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Operations on lists of {@link MissingInput}. */
 public final class MissingInputs {
@@ -156,20 +157,14 @@ public final class MissingInputs {
     public static boolean lacksOtherSpan(List<MissingInput> entries, List<MissingInput> others, long from, long to) {
         for (MissingInput entry : entries.equals(others) ? List.<MissingInput>of() : entries) {
             for (Map.Entry<String, AbsentSpans> spans : entry.spans().entrySet()) {
-                List<AbsentSpans.Part> otherParts =
-                        listParts(others, other -> BY_SUBJECT.compare(entry, other) == 0, spans.getKey());
+                AbsentSpans otherSpans = findSpans(others, entry, spans.getKey());
+                if (otherSpans == null || otherSpans.equals(spans.getValue())) {
+                    continue;
+                }
                 for (AbsentSpans.Part part : spans.getValue().parts()) {
-                    // An absent reader hides what it would have lacked.
-                    Stream<AbsentSpans.Part> candidates = Stream.concat(
-                            otherParts.stream().filter(other -> other.readerId() == part.readerId()),
-                            listParts(
-                                    others,
-                                    other -> AbsentSpans.computeReaderId(other.fragment()) == part.readerId(),
-                                    "")
-                                    .stream());
-                    if (!otherParts.isEmpty()
-                            && part.affectsResult(from, to)
-                            && candidates.noneMatch(other -> part.isCoveredBy(other, from, to))) {
+                    if (part.affectsResult(from, to)
+                            && !otherSpans.coversPart(part, from, to)
+                            && !isHiddenByAbsentReader(part, others, from, to)) {
                         return true;
                     }
                 }
@@ -178,13 +173,74 @@ public final class MissingInputs {
         return false;
     }
 
-    private static List<AbsentSpans.Part> listParts(
-            List<MissingInput> entries, Predicate<MissingInput> filter, String key) {
-        return entries.stream()
-                .filter(filter)
-                .flatMap(entry -> Stream.ofNullable(entry.spans().get(key)))
-                .flatMap(spans -> spans.parts().stream())
-                .toList();
+    private static boolean isHiddenByAbsentReader(AbsentSpans.Part part, List<MissingInput> label, long from, long to) {
+        return label.stream()
+                .filter(entry -> AbsentSpans.computeReaderId(entry.fragment()) == part.readerId())
+                .flatMap(entry -> entry.spans().getOrDefault("", AbsentSpans.EMPTY).parts().stream())
+                .anyMatch(absence -> part.isHiddenBy(absence, from, to));
+    }
+
+    /** Returns whether two labels that name the same absent input lack the same spans of it, for the result times from {@code from} on. */
+    public static boolean haveEquivalentSpans(List<MissingInput> first, List<MissingInput> second, long from) {
+        for (MissingInput entry : first.equals(second) ? List.<MissingInput>of() : first) {
+            for (Map.Entry<String, AbsentSpans> spans : entry.spans().entrySet()) {
+                AbsentSpans otherSpans = findSpans(second, entry, spans.getKey());
+                if (otherSpans != null && !otherSpans.isEquivalentFrom(spans.getValue(), from)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Returns {@code label} with the spans that {@code source} has for its sites. A site that {@code source} does not name lacks nothing. */
+    public static List<MissingInput> copySiteSpans(List<MissingInput> label, List<MissingInput> source) {
+        return mapSpans(
+                label,
+                (entry, key) -> entry.fragment().isEmpty() && entry.spans().containsKey(key)
+                        ? Objects.requireNonNullElse(findSpans(source, entry, key), AbsentSpans.EMPTY)
+                        : entry.spans().get(key));
+    }
+
+    /** Returns {@code label} without the spans that are the same in {@code previous}. Each of its absent sites and fragments must have spans. */
+    public static List<MissingInput> omitUnchangedSpans(List<MissingInput> label, List<MissingInput> previous) {
+        return mapSpans(
+                label,
+                (entry, key) -> Objects.equals(entry.spans().get(key), findSpans(previous, entry, key))
+                        ? null
+                        : entry.spans().get(key));
+    }
+
+    /** The inverse of {@link #omitUnchangedSpans}. The result shares those spans with {@code previous}. */
+    public static List<MissingInput> restoreOmittedSpans(List<MissingInput> label, List<MissingInput> previous) {
+        return mapSpans(
+                label,
+                (entry, key) ->
+                        entry.spans().containsKey(key) ? entry.spans().get(key) : findSpans(previous, entry, key));
+    }
+
+    private static List<MissingInput> mapSpans(
+            List<MissingInput> label, BiFunction<MissingInput, String, @Nullable AbsentSpans> function) {
+        List<MissingInput> result = new ArrayList<>(label.size());
+        for (MissingInput entry : label) {
+            result.add(
+                    entry.cause() == MissingInput.Cause.ABSENT
+                            ? entry.withComputedSpans(key -> function.apply(entry, key))
+                            : entry);
+        }
+        return result.equals(label) ? label : List.copyOf(result);
+    }
+
+    /** Returns the spans of {@code key} in the entries of {@code label} that have the cause and the region or fragment of {@code subject}. */
+    private static @Nullable AbsentSpans findSpans(List<MissingInput> label, MissingInput subject, String key) {
+        for (MissingInput entry : label) {
+            AbsentSpans spans =
+                    entry.region().equals(subject.region()) ? entry.spans().get(key) : null;
+            if (spans != null && BY_SUBJECT.compare(entry, subject) == 0) {
+                return spans;
+            }
+        }
+        return null;
     }
 
     /**

@@ -45,15 +45,19 @@ class OverloadSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N460", withExceptions = AssertionError.class)
     void pauseCostsAtMostThreeComputationsOfASpan() {
         assertCheckPasses(1, 70, Trigger.PAUSE, Budget.SPAN_COMPUTATIONS);
     }
 
     @Test
-    @ExpectedToFail(value = "N460", withExceptions = AssertionError.class)
     void splitCostsOneComputationPerAbsentRegion() {
         assertCheckPasses(51, 70, Trigger.SPLIT, Budget.SPAN_COMPUTATIONS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N460", withExceptions = AssertionError.class)
+    void queryOnOneCoreComputesASpanAtMostThreeTimes() {
+        assertCheckPasses(4, 70, Trigger.AFFINITY, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
     }
 
     @Test
