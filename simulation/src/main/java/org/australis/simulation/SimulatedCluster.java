@@ -32,6 +32,7 @@ public final class SimulatedCluster {
 
     private final SimulatedWorld world;
     private final Map<String, ClusterNode> nodes = new LinkedHashMap<>();
+    private final Map<String, Endpoint> endpoints = new LinkedHashMap<>();
     private final CatalogChecker catalogChecker;
     private final AdminClient admin;
     private ClusterConfig config;
@@ -66,8 +67,10 @@ public final class SimulatedCluster {
     public void startNode(String name) {
         String region = config.getNode(name).region();
         world.addProcess(name, region).start(environment -> {
-            ClusterNode clusterNode = new ClusterNode(Endpoints.create(
-                    name, region, config, environment, TOKEN, true, failure -> reportFailure(name, failure)));
+            Endpoint endpoint = Endpoints.create(
+                    name, region, config, environment, TOKEN, true, failure -> reportFailure(name, failure));
+            ClusterNode clusterNode = new ClusterNode(endpoint);
+            endpoints.put(name, endpoint);
             nodes.put(name, clusterNode);
             catalogChecker.observeCatalog(name, (ReplicatedCatalog) clusterNode.getCatalog());
             clusterNode.start();
@@ -86,6 +89,10 @@ public final class SimulatedCluster {
     /** Returns the latest run of a node. */
     public ClusterNode getNode(String name) {
         return Objects.requireNonNull(nodes.get(name));
+    }
+
+    public Endpoint getEndpoint(String nodeName) {
+        return Objects.requireNonNull(endpoints.get(nodeName), nodeName);
     }
 
     public AdminClient getAdmin() {
