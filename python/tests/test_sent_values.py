@@ -156,3 +156,19 @@ def test_float32_in_a_mapping_keeps_its_integer_value(client: Client) -> None:
     writer.send_rows([{"ts": TIMES[0], "id": np.float32(2**30)}])
     writer.close_streams()
     assert [row["id"] for row in read_values(client, "single_precision_all")] == [2**30]
+
+
+@pytest.mark.parametrize(("index", "dtype"), list(enumerate(["<f4", ">f4", "Float32", "float[pyarrow]", "category"])))
+def test_float32_column_is_a_decimal_by_its_shortest_text(client: Client, index: int, dtype: Any) -> None:
+    writer = create_table(client, f"single_decimal_{index}", "dm DECIMAL(18, 6)")
+    values = pd.Series(np.array([1234.56, np.nan], np.float32)).astype(dtype)
+    writer.send_rows(pd.DataFrame({"ts": TIMES, "dm": values}))
+    writer.close_streams()
+    assert [str(row["dm"]) for row in read_values(client, f"single_decimal_{index}_all")] == ["1234.560000", "None"]
+
+
+@pytest.mark.parametrize(("index", "text"), list(enumerate(["01/02/2027", "01.02.27", "010227", "12:00"])))
+def test_ambiguous_boundary_is_refused(client: Client, index: int, text: str) -> None:
+    writer = create_table(client, f"ambiguous_boundary_{index}", "id BIGINT")
+    with pytest.raises(AustralisError, match="ISO 8601"):
+        writer.send_boundary(text)

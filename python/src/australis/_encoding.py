@@ -125,6 +125,10 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
         raise AustralisError(
             "invalid", f"column {column.name!r}: a float of 2**53 or more has lost digits; use the dtype Int64"
         )
+    if column.kind == "DECIMAL" and _is_single_precision(values):
+        # As in a cast, a float32 stands for its shortest text. That of the equal float64 has further digits.
+        singles = values.to_numpy(np.float32, na_value=np.nan)
+        return [None if np.isnan(value) else _format_value(column, value) for value in singles]
     if column.kind in _NUMERIC_KINDS and values.dtype.kind == "f":
         # In a nullable or Arrow dtype, NaN is not missing.
         floats = pd.Series(values.to_numpy("<f8", na_value=np.nan))
@@ -135,6 +139,11 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
         None if is_null else _format_value(column, value)
         for value, is_null in zip(values.tolist(), values.isna().tolist(), strict=True)
     ]
+
+
+def _is_single_precision(values: "pd.Series[Any]") -> bool:
+    dtype = values.dtype.categories.dtype if isinstance(values.dtype, pd.CategoricalDtype) else values.dtype
+    return dtype.kind == "f" and getattr(dtype, "itemsize", None) == np.dtype(np.float32).itemsize
 
 
 def _has_ambiguous_float(values: "pd.Series[Any]") -> bool:

@@ -1,5 +1,6 @@
 """Conversions of timestamps. Internally a timestamp is an integer of nanoseconds since the Unix epoch."""
 
+import re
 from datetime import datetime
 
 import numpy as np
@@ -10,6 +11,9 @@ from australis._errors import AustralisError
 BEGINNING = -(2**63)
 END = 2**63 - 1
 
+# pandas also parses dates such as 01/02/2027, and guesses the order of their fields.
+_YEAR_FIRST_PATTERN = re.compile(r"\s*(\d{4}(?!\d)|\d{8}|now$)")
+
 TimeLike = str | datetime | np.datetime64
 
 
@@ -17,7 +21,8 @@ def convert_to_nanoseconds(time: TimeLike | None, default: int) -> int:
     """Return `time` in nanoseconds, or `default` if it is None. A time without a zone is UTC."""
     if time is None:
         return default
-    if not isinstance(time, TimeLike) or pd.isna(timestamp := pd.Timestamp(time)):
+    is_ambiguous = isinstance(time, str) and not _YEAR_FIRST_PATTERN.match(time)
+    if is_ambiguous or not isinstance(time, TimeLike) or pd.isna(timestamp := pd.Timestamp(time)):
         raise AustralisError("invalid", f"{time!r} is not a timestamp; expected ISO 8601 text or a datetime")
     return timestamp.value
 
