@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -169,7 +168,7 @@ final class ExportCommand implements Callable<Integer> {
         try {
             Path incompleteFile = directory.resolve("record");
             RecordDigest digest = writeFile(stableRecord, end, incompleteFile, fileFormat);
-            Files.move(incompleteFile, target, StandardCopyOption.ATOMIC_MOVE);
+            Directories.moveDurably(incompleteFile, target);
             return digest;
         } finally {
             Directories.deleteRecursively(directory);

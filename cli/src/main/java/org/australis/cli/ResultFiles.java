@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +16,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
+import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
 
 /** The CSV results of {@code run}. They are written to temporary files, so a run that fails publishes none. */
@@ -66,10 +66,7 @@ final class ResultFiles implements Closeable {
             result.csv().flush();
             result.output().close();
             if (outputDirectory != null) {
-                Files.move(
-                        result.temporaryFile(),
-                        resolveFile(outputDirectory, result.queryName()),
-                        StandardCopyOption.ATOMIC_MOVE);
+                Directories.moveDurably(result.temporaryFile(), resolveFile(outputDirectory, result.queryName()));
                 continue;
             }
             if (results.size() > 1) {

@@ -2,9 +2,12 @@ package org.australis.runtime;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,6 +24,19 @@ public final class Directories {
         createUnsynced(directory);
         for (Path path : missingDirectories) {
             DiskSyncer.syncDirectory(DiskSyncer.getParent(path));
+        }
+    }
+
+    /** Renames a complete file, so that a power loss leaves {@code target} with its old content or, after the return, the new one. */
+    public static void moveDurably(Path source, Path target) throws IOException {
+        try (FileChannel channel = FileChannel.open(source, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        }
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        Path directory = DiskSyncer.getParent(target.toAbsolutePath());
+        // A directory that is only writable cannot be opened.
+        if (Files.isReadable(directory)) {
+            DiskSyncer.syncDirectory(directory);
         }
     }
 
