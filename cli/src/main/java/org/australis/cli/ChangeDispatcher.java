@@ -2,6 +2,7 @@ package org.australis.cli;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.australis.client.json.EventJsonWriter;
@@ -62,7 +63,8 @@ final class ChangeDispatcher {
         dispatchPermit.acquireUninterruptibly();
         try {
             printer.printChanges(List.of(change));
-            if (command == null) {
+            // The alert has aged during the waits for a running command and for the reader of the output.
+            if (command == null || !Objects.requireNonNull(triggers).checkAge(change.row())) {
                 subscriber.acknowledgeChanges(1);
             } else {
                 subscriber.beginAction();
