@@ -45,6 +45,7 @@ final class DelimitedFormat implements RecordFormat {
     boolean hasSameFields(RecordFormat other) {
         return other instanceof DelimitedFormat delimited
                 && delimiter.equals(delimited.delimiter)
+                && hasEmptyStrings == delimited.hasEmptyStrings
                 && names.listNames().equals(delimited.names.listNames());
     }
 

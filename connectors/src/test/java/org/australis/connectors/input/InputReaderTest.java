@@ -141,6 +141,15 @@ class InputReaderTest {
     }
 
     @Test
+    void eachHeaderOfConcatenatedFilesDeterminesItsEmptyStrings() throws Exception {
+        String quotedHeader = HEADER.replaceAll("\\w+", "\"$0\"");
+        String row = "2027-01-01,\"\",2\n";
+        assertThat(readRows(TABLE, Map.of(), HEADER + row + quotedHeader + row + HEADER + row))
+                .containsExactly(
+                        "2027-01-01T00:00:00Z||2.0", "2027-01-01T00:00:00Z|null|2.0", "2027-01-01T00:00:00Z||2.0");
+    }
+
+    @Test
     void quotedFieldsKeepDelimitersQuotesAndLineBreaks() throws Exception {
         assertThat(readRows(
                         TABLE, Map.of(), HEADER + "2027-01-01,\" a,\"\"b\"\"\r\n\r\nc\",1\n2027-01-01,5\" dish,2\n"))
