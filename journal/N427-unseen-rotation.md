@@ -19,4 +19,6 @@ one that got a further row just before.
 **Still open, and no fix is possible.** A file that both got the path and left the directory while no agent looked leaves no trace. Nor do rows that were written between
 a copy and the truncation, or to an empty file that was then truncated. The agent sees the same files as in a run without those rows, where it must continue.
 
-**Tests.** `RotationTest`. `aFileThatNoAgentHasSeenIsReadAfterItHasLeftTheDirectory` is expected to fail.
+**Also open, and not attempted.** `live.1.jsonl` may be the input of another stream. The order of an edited file cannot be taken from its number, since some tools count up and others down.
+
+**Tests.** `RotationTest`. Its three cases `aFileThatNoAgentHasSeen...` are expected to fail.

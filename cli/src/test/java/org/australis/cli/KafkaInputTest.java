@@ -1,7 +1,9 @@
 package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -96,6 +98,51 @@ class KafkaInputTest extends RestoreFixture {
             sendValues("extended", 0, formatJson(50, 2), formatJson(90, 1));
             agent.waitForOutput("rows read 3");
             assertThat(readRecordUntil("extended", 80)).isEqualTo("1,11,3 2,12,50");
+        }
+    }
+
+    @Test
+    void aRecreatedTopicIsReadFromItsFirstRecord() throws Exception {
+        createTableAndTopic("recreated");
+        sendValues("recreated", 0, formatJson(1, 1), "#end " + formatTime(2));
+        Object[] command = createCommand("recreated", "--marker=#end");
+        try (CommandProcess agent = startCommand(command);
+                Admin admin = broker.createAdmin()) {
+            readRecordUntil("recreated", 2);
+            agent.sendSignal("STOP");
+            admin.deleteTopics(List.of("recreated")).all().get();
+            while (admin.listTopics().names().get().contains("recreated")) {
+                Thread.sleep(20);
+            }
+            broker.createTopic("recreated", 1);
+            sendValues("recreated", 0, formatJson(3, 1), formatJson(4, 1), formatJson(5, 1), "#end " + formatTime(9));
+            agent.sendSignal("CONT");
+            assertThat(agent.waitForOutput("created again|boundary 2027-01-01.00:00:09")
+                            .group())
+                    .isEqualTo("created again");
+        }
+        try (CommandProcess _ = startCommand(command)) {
+            assertThat(readRecordUntil("recreated", 8)).isEqualTo("1,11,1 1,11,3 1,11,4 1,11,5");
+        }
+    }
+
+    @Test
+    void liveRecordsAreReadWhileNoneIsAcknowledged() throws Exception {
+        runCommand("sql", "-e", "CREATE TABLE wide (ts TIMESTAMP(9), s VARCHAR); CREATE STREAM 'a' INTO wide")
+                .assertSuccess();
+        broker.createTopic("wide", 1);
+        String text = "x".repeat(100_000);
+        try (CommandProcess agent = startCommand(createCommand("wide"));
+                KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            waitForCommittedOffsets("wide");
+            restartNode(() -> assertTimeoutPreemptively(Duration.ofSeconds(60), () -> {
+                for (int index = 0; index < 900; index++) {
+                    producer.send(new ProducerRecord<>(
+                                    "wide", "{\"ts\":\"" + Instant.now() + "\",\"s\":\"" + index + text + "\"}"))
+                            .get();
+                }
+                agent.waitForOutput("rows read 900");
+            }));
         }
     }
 

@@ -3,10 +3,14 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.SpooledRowsTest.startFollowing;
 
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,6 +31,56 @@ class RepeatedRejectionTest extends SingleNodeFixture {
 
         try (CommandProcess agent = startCommand(command)) {
             assertThat(agent.waitForOutput("error.*|line 3.*\n").group()).contains("an earlier run has rejected");
+        }
+    }
+
+    @Test
+    void aLateRowDoesNotRejectAnEqualLineOfAnotherStream() throws Exception {
+        createTable("twins", 1, 2);
+        String firstLines = "ts,n\n" + formatTime(1) + ",10\n";
+        String secondRow = formatTime(2) + ",20\n";
+        Path file = Files.writeString(
+                Files.createDirectory(directory.resolve("first")).resolve("live.csv"), firstLines);
+        Path otherFile =
+                Files.writeString(directory.resolve("live.csv"), firstLines + secondRow + formatTime(9) + ",90\n");
+        try (CommandProcess agent =
+                startCommand("ingest", "twins", file, "--follow", "--stream=1", "--max-lag=100ms", "--on-error=skip")) {
+            agent.waitForOutput("boundary (?!beginning|2027-01-01)\\d");
+            appendText(file, secondRow);
+            agent.waitForOutput("the row is late");
+
+            try (CommandProcess _ =
+                    startCommand("ingest", "twins", otherFile, "--follow", "--stream=2", "--on-error=skip")) {
+                assertThat(readRecordUntil("twins", 8)).isEqualTo("1,11,10 2,12,10 2,12,20");
+            }
+        }
+    }
+
+    @Test
+    void theEarlierRejectionsNeedNotFitTheHeap() throws Exception {
+        createTable("numerous", 1);
+        runWithInput("ts,id,n\n2200-01-01,1,1\n", "ingest", "numerous", "--on-error=skip")
+                .assertSuccess();
+        try (DirectoryStream<Path> lists =
+                Files.newDirectoryStream(directory.resolve("boundaries"), "numerous.*.rejections.v1")) {
+            Files.write(
+                    lists.iterator().next(),
+                    IntStream.range(0, 1_000_000)
+                            .mapToObj(index -> new UUID(0, index).toString())
+                            .toList());
+        }
+
+        try (CommandProcess agent = new CommandProcess(
+                directory,
+                List.of("-Xmx96m"),
+                Main.class,
+                "ingest",
+                "numerous",
+                writeFile("1,1,10"),
+                "--follow",
+                "--cluster",
+                directory)) {
+            assertThat(agent.waitForOutput("OutOfMemory|rows read 1").group()).isEqualTo("rows read 1");
         }
     }
 

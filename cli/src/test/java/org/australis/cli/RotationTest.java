@@ -224,7 +224,7 @@ class RotationTest extends SingleNodeFixture {
     void aNewCopyOfAFileFromBeforeTheFirstRunIsNotRead() throws Exception {
         createTable("archived", 1);
         Path file = writeFile("1,1,10", "3,1,30");
-        Path oldFile = Files.writeString(Path.of(file + ".1"), formatRows("0,1,5"));
+        Path oldFile = Files.writeString(Path.of(file + ".1"), formatRows("6,1,66"));
         startFollowing("archived", file).close();
         appendText(file, formatTime(5) + ",1,50\n");
         compressFile(oldFile, Path.of(file + ".2.gz"));
@@ -274,6 +274,35 @@ class RotationTest extends SingleNodeFixture {
         Files.writeString(file, formatRows("9,1,90"));
         try (CommandProcess _ = startFollowing("infixed", file)) {
             assertThat(readRecordUntil("infixed", 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60");
+        }
+    }
+
+    @Test
+    void aSuccessorInAnUnsupportedFormatIsNotTakenForTheOpenFile() throws Exception {
+        createTable("converted", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startFollowing("converted", file)) {
+            Files.setLastModifiedTime(
+                    Files.writeString(Path.of(file + ".2.xz"), "first"), Files.getLastModifiedTime(file));
+            Files.delete(file);
+            Files.writeString(Path.of(file + ".1.xz"), "second");
+            Files.writeString(file, formatRows("7,1,70", "9,1,90"));
+            assertThat(agent.waitForExit()).isOne();
+        }
+        assertRestartFails("converted", file);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N427", withExceptions = AssertionError.class)
+    void aFileThatNoAgentHasSeenIsReadInOrderAfterAnEdit() throws Exception {
+        Path file = createUnreadRow("reordered");
+        Files.move(file, Path.of(file + ".3"));
+        Path editedFile = Files.writeString(Path.of(file + ".2"), formatRows("6,1,60"));
+        Files.writeString(Path.of(file + ".1"), formatRows("7,1,70"));
+        Files.writeString(file, formatRows("9,1,90"));
+        Files.setLastModifiedTime(editedFile, FileTime.fromMillis(System.currentTimeMillis() + 1));
+        try (CommandProcess agent = startFollowing("reordered", file)) {
+            assertThat(agent.waitForOutput("\\.([12]) first").group(1)).isEqualTo("2");
         }
     }
 

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 public interface ChunkFilter {
     RowChunk filterChunk(RowChunk chunk);
 
-    /** Stores rejections that depend on the clock or on an earlier run, so that a later run of the same input repeats them. */
-    default void storeClockRejections(List<Rejection> rejections) {}
+    /** Stores rejections of rows of {@code chunk} that depend on the clock or on an earlier run, so that a later run of the same input repeats them. */
+    default void storeClockRejections(RowChunk chunk, List<Rejection> rejections) {}
 
     /** Returns why a row that is not late is rejected for its stream, or null. It may wait for another run. */
     default @Nullable Rejection findStreamConflict(RowChunk chunk, int row) {

@@ -1,16 +1,22 @@
 package org.australis.connectors.ingest;
 
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
+import org.australis.connectors.input.StreamAssigner;
+import org.australis.core.batch.Batch;
 import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
@@ -45,8 +51,14 @@ final class ClockSkewFilter {
     private final LongSupplier nodeClockOffset;
 
     private final @Nullable StateFiles stateFiles;
-    private Set<String> earlierDigests = Set.of();
+    private final DigestSet earlierDigests;
     private @Nullable ReadPosition position;
+
+    /** Returns the value that identifies the stream of a row. */
+    interface StreamValueReader {
+        @Nullable
+        Object readStreamValue(Batch rows, int row);
+    }
 
     /** With null {@code stateFiles}, rejections are neither stored nor repeated. */
     ClockSkewFilter(
@@ -57,12 +69,16 @@ final class ClockSkewFilter {
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.nodeClockOffset = nodeClockOffset;
         this.stateFiles = stateFiles;
+        earlierDigests = new DigestSet(Optional.ofNullable(stateFiles)
+                .flatMap(files -> files.findWritablePath(REJECTION_LIST))
+                .map(Path::getParent)
+                .orElse(Path.of(System.getProperty("java.io.tmpdir"))));
     }
 
     /** Call it once the earlier runs of the input have ended. {@code fileId} is that of a file that is followed with {@code --max-lag}. */
     void loadState(@Nullable String fileId) {
         if (stateFiles != null) {
-            earlierDigests = stateFiles.readLines(REJECTION_LIST);
+            stateFiles.visitLines(REJECTION_LIST, earlierDigests::addText);
             position = fileId == null ? null : new ReadPosition(stateFiles, fileId, timeColumn);
         }
     }
@@ -79,7 +95,7 @@ final class ClockSkewFilter {
     }
 
     /** {@code isSpanSent} tells whether an earlier run has passed the row with a given index. */
-    RowChunk filterChunk(RowChunk chunk, IntPredicate isSpanSent) {
+    RowChunk filterChunk(RowChunk chunk, StreamValueReader streams, IntPredicate isSpanSent) {
         long clockTime =
                 Math.max(Timestamps.fromInstant(Instant.now()), nodeClockOffset.getAsLong() + System.nanoTime());
         skew = ClockSkew.fromTable(definition.get());
@@ -94,14 +110,14 @@ final class ClockSkewFilter {
                     marker.isPresent() ? marker.getAsLong() : chunk.getRows().times()[row];
             if (marker.isPresent() ? time > limit : time >= limit) {
                 String cause = skew.describeExcess(time, clockTime);
-                String digest = computeDigest(chunk.createRejection(row, timeColumn, cause));
+                String digest = computeRowDigest(chunk, row, streams);
                 newLines.addAll(List.of(skew.maxNanos() + " " + digest, AHEAD_PREFIX + digest));
                 if (stateFiles != null) {
                     aheadDigests.add(digest);
                 }
                 return cause;
             }
-            if (!earlierDigests.isEmpty() && isRejectedAgain(chunk, row, isSpanSent, newLines)) {
+            if (!earlierDigests.isEmpty() && isRejectedAgain(chunk, row, streams, isSpanSent, newLines)) {
                 return REPEATED_CAUSE;
             }
             passedDigestCount = aheadDigests.size();
@@ -116,11 +132,18 @@ final class ClockSkewFilter {
             return result;
         }
         position.recordChunk(chunk);
-        return position.rejectLateRows(result, this::storeClockRejections);
+        return position.rejectLateRows(result, rejections -> storeClockRejections(result, rejections, streams));
     }
 
-    void storeClockRejections(List<Rejection> rejections) {
-        storeLines(rejections.stream().map(ClockSkewFilter::computeDigest).toList());
+    /** {@code rejections} are those of rows of {@code chunk}. */
+    void storeClockRejections(RowChunk chunk, List<Rejection> rejections, StreamValueReader streams) {
+        if (stateFiles != null && !rejections.isEmpty()) {
+            Set<Long> lineNumbers = rejections.stream().map(Rejection::line).collect(Collectors.toSet());
+            storeLines(IntStream.range(0, chunk.getRows().rowCount())
+                    .filter(row -> lineNumbers.contains(chunk.getLineNumber(row)))
+                    .mapToObj(row -> computeRowDigest(chunk, row, streams))
+                    .toList());
+        }
     }
 
     /** Call it before anything is sent to the streams that have {@code streamValues} in the stream column. */
@@ -129,15 +152,17 @@ final class ClockSkewFilter {
     }
 
     /** A record that was ahead of the clock is admitted once {@code max_clock_skew} has changed, unless its span is sent. */
-    private boolean isRejectedAgain(RowChunk chunk, int row, IntPredicate isSpanSent, List<String> newLines) {
-        String digest = computeDigest(chunk.createRejection(row, timeColumn, REPEATED_CAUSE));
-        if (earlierDigests.contains(digest)) {
+    private boolean isRejectedAgain(
+            RowChunk chunk, int row, StreamValueReader streams, IntPredicate isSpanSent, List<String> newLines) {
+        String digest = computeRowDigest(chunk, row, streams);
+        if (earlierDigests.containsText(digest)) {
             return true;
         }
-        if (!earlierDigests.contains(AHEAD_PREFIX + digest) || earlierDigests.contains(ADMITTED_PREFIX + digest)) {
+        if (!earlierDigests.containsText(AHEAD_PREFIX + digest)
+                || earlierDigests.containsText(ADMITTED_PREFIX + digest)) {
             return false;
         }
-        if (earlierDigests.contains(skew.maxNanos() + " " + digest)
+        if (earlierDigests.containsText(skew.maxNanos() + " " + digest)
                 || (chunk.getMarker().isEmpty() && isSpanSent.test(row))) {
             aheadDigests.add(digest);
             return true;
@@ -151,13 +176,23 @@ final class ClockSkewFilter {
             stateFiles.appendLines(
                     REJECTION_LIST,
                     lines.stream()
-                            .filter(line -> !earlierDigests.contains(line))
+                            .filter(line -> !earlierDigests.containsText(line))
                             .toList());
         }
     }
 
-    private static String computeDigest(Rejection rejection) {
+    private static String computeRowDigest(RowChunk chunk, int row, StreamValueReader streams) {
+        return computeDigest(
+                chunk.createRejection(row, null, REPEATED_CAUSE),
+                chunk.getMarker().isPresent()
+                        ? ""
+                        : StreamAssigner.formatStreamLabel(
+                                String.valueOf(streams.readStreamValue(chunk.getRows(), row))));
+    }
+
+    /** The inputs of two streams may have equal names and lines. */
+    private static String computeDigest(Rejection rejection, String streamLabel) {
         String filename = rejection.file().substring(rejection.file().lastIndexOf('/') + 1);
-        return StateFiles.computeDigest(filename + " " + rejection.line() + " " + rejection.text());
+        return StateFiles.computeDigest(streamLabel + " " + filename + " " + rejection.line() + " " + rejection.text());
     }
 }

@@ -96,7 +96,7 @@ public final class DisorderFilter {
                 }
             }
         }
-        chunkFilter.storeClockRejections(clockRejections);
+        chunkFilter.storeClockRejections(chunk, clockRejections);
         rejections.stream().sorted(Comparator.comparingLong(Rejection::line)).forEach(rejectionConsumer);
         return acceptedCount == rows.rowCount() ? rows : rows.gather(acceptedRows, acceptedCount);
     }

@@ -56,6 +56,7 @@ final class FollowedFiles {
     private final List<Entry> missingFiles = new ArrayList<>();
 
     private @Nullable Entry openFile;
+    private @Nullable SuccessorDetector successorDetector;
     private boolean isOpenFileRenamed;
     private boolean hasReadRow;
 
@@ -121,7 +122,8 @@ final class FollowedFiles {
                     boolean hasSuccessor = isOpenFileRenamed && hasRotatedSuccessor(openFile);
                     boolean isCompressed = isOpenFileRenamed && RotatedFiles.isCompressed(filePath);
                     SuccessorDetector detector =
-                            new SuccessorDetector(directory, path, attributes, this::readScanWithPrefixes);
+                            new SuccessorDetector(directory, path, attributes, startMillis, this::readScanWithPrefixes);
+                    successorDetector = detector;
                     return Input.fromOpenFile(
                             path,
                             isCompressed ? new GZIPInputStream(stream) : stream,
@@ -161,6 +163,11 @@ final class FollowedFiles {
         }
         missingFiles.forEach(this::deleteEntry);
         missingFiles.clear();
+    }
+
+    /** Returns whether a successor of the open file may have rows. */
+    boolean mayHaveSuccessor() {
+        return successorDetector != null && successorDetector.mayHaveSuccessor();
     }
 
     /** Returns whether the open file had already lost the path when it was opened. */
@@ -338,14 +345,15 @@ final class FollowedFiles {
         for (Path file : RotatedFiles.listFiles(directory, path).reversed()) {
             Object fileKey = RotatedFiles.readFileKey(file);
             long fileMillis = file.toFile().lastModified();
-            if (!scan.coversFile(fileMillis) && fileMillis >= minSuccessorMillis) {
+            if (mayHaveOpenFileCopy
+                    && Objects.requireNonNull(successorDetector).mayBeConvertedOpenFile(file, fileMillis)) {
+                mayHaveOpenFileCopy = false;
+            } else if (!scan.coversFile(fileMillis) && fileMillis >= minSuccessorMillis) {
                 if (isPrefixOf(file, path)) {
                     // The truncation may follow, so the next scan examines this copy again.
                     continue;
                 }
-                if (mayHaveOpenFileCopy && !RotatedFiles.isSupported(file)) {
-                    mayHaveOpenFileCopy = false;
-                } else if (!scan.isCopy(file, earlierFiles.reversed()) && !isUnfinishedFile(file)) {
+                if (!scan.isCopy(file, earlierFiles.reversed()) && !isUnfinishedFile(file)) {
                     registerUnseenFile(file, fileMillis, currentFile);
                 }
             }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -55,7 +56,7 @@ public final class Ingest {
             loadReferenceTable(inputs, createLayout(), rejections);
             return;
         }
-        sendLazyInputs(() -> inputs, (_, _) -> {}, rejections);
+        sendLazyInputs(() -> inputs, (_, _) -> {}, () -> false, rejections);
     }
 
     /** Follows the regular file {@code path} until it is replaced. {@code initialFile} had that path before any wait for the cluster. */
@@ -65,7 +66,8 @@ public final class Ingest {
                 path, initialFile, createStateFiles(), formatInputKey(), options.skipsCommittedSpans(), messages);
         while (true) {
             try {
-                sendLazyInputs(() -> List.of(files.openNextFile()), files::verifyInput, rejections);
+                sendLazyInputs(
+                        () -> List.of(files.openNextFile()), files::verifyInput, files::mayHaveSuccessor, rejections);
             } catch (ReplacedFileException exception) {
                 boolean continuesWithNextFile = files.isOpenFileRenamed();
                 files.recordReplacement(exception);
@@ -91,7 +93,10 @@ public final class Ingest {
 
     /** {@code inputs} is called once the earlier runs of the input have ended. */
     private void sendLazyInputs(
-            Supplier<List<Input>> inputs, ObjLongConsumer<Batch> inputVerifier, RejectionLog rejections)
+            Supplier<List<Input>> inputs,
+            ObjLongConsumer<Batch> inputVerifier,
+            BooleanSupplier mayHaveUnreadInput,
+            RejectionLog rejections)
             throws InterruptedException {
         sendFeed(
                 (table, layout, streams, chunkFilter) -> new ReaderFeed(
@@ -100,6 +105,7 @@ public final class Ingest {
                         options.boundaries(),
                         chunkFilter,
                         inputVerifier,
+                        mayHaveUnreadInput,
                         !options.writesSpool()),
                 rejections);
     }
@@ -217,9 +223,13 @@ public final class Ingest {
         }
     }
 
-    private static SourceOptions createSourceOptions(@Nullable RunDirectory directory) {
+    private SourceOptions createSourceOptions(@Nullable RunDirectory directory) {
         if (directory == null) {
-            return new SourceOptions(MAX_UNACKNOWLEDGED_BYTES, null);
+            return new SourceOptions(
+                    options.mode() == IngestOptions.Mode.TOPIC
+                            ? SourceOptions.DEFAULT_MAX_SPOOL_BYTES
+                            : MAX_UNACKNOWLEDGED_BYTES,
+                    null);
         }
         try {
             directory.createDirectory();

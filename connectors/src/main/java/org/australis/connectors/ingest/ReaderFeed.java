@@ -3,6 +3,7 @@ package org.australis.connectors.ingest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.australis.connectors.input.InputReader;
@@ -26,6 +27,9 @@ final class ReaderFeed implements RowFeed {
     /** Gets the rows of live input and the boundary after them, before either is returned. */
     private final ObjLongConsumer<Batch> inputVerifier;
 
+    /** Tells whether rows may wait outside the reader, as in the successor of a rotated file. */
+    private final BooleanSupplier mayHaveUnreadInput;
+
     /** Null for files, which are read whole and so have no late rows. */
     private final @Nullable DisorderFilter filter;
 
@@ -47,7 +51,9 @@ final class ReaderFeed implements RowFeed {
             BoundaryOptions options,
             ChunkFilter chunkFilter,
             ObjLongConsumer<Batch> inputVerifier,
+            BooleanSupplier mayHaveUnreadInput,
             boolean endsAtRotation) {
+        this.mayHaveUnreadInput = mayHaveUnreadInput;
         this.inputVerifier = inputVerifier;
         this.endsAtRotation = endsAtRotation;
         this.chunkFilter = chunkFilter;
@@ -127,7 +133,10 @@ final class ReaderFeed implements RowFeed {
         long nowNanos = System.nanoTime();
         if (nowNanos - idleCheckNanos >= MIN_IDLE_NANOS && nowNanos - clockStartNanos >= 0) {
             long period = reader.getIdlePeriod();
-            if (period != ReadActivity.BUSY && period == idlePeriod) {
+            if (period != ReadActivity.BUSY
+                    && period == idlePeriod
+                    && options.maxLag() != null
+                    && !mayHaveUnreadInput.getAsBoolean()) {
                 target.advanceBoundary(clockBoundary, DisorderFilter.CLOCK_ORIGIN);
             }
             idlePeriod = period;

@@ -143,7 +143,8 @@ final class RowIntake implements ChunkFilter {
     @Override
     public RowChunk filterChunk(RowChunk readChunk) {
         RowChunk convertedChunk = convertLegacyRows(readChunk);
-        RowChunk chunk = skewFilter.filterChunk(convertedChunk, row -> isSpanSent(convertedChunk.getRows(), row));
+        RowChunk chunk = skewFilter.filterChunk(
+                convertedChunk, cutter::readStreamValue, row -> isSpanSent(convertedChunk.getRows(), row));
         Batch rows = chunk.getRows();
         if (!rows.isEmpty() && firstRowTime == Timestamps.END) {
             firstRowTime = rows.times()[0];
@@ -182,8 +183,8 @@ final class RowIntake implements ChunkFilter {
     }
 
     @Override
-    public void storeClockRejections(List<Rejection> rejections) {
-        skewFilter.storeClockRejections(rejections);
+    public void storeClockRejections(RowChunk chunk, List<Rejection> rejections) {
+        skewFilter.storeClockRejections(chunk, rejections, cutter::readStreamValue);
     }
 
     void storeReadPosition(long boundary) {
@@ -561,7 +562,7 @@ final class RowIntake implements ChunkFilter {
             }
             return cause;
         });
-        storeClockRejections(rejections);
+        storeClockRejections(chunk, rejections);
         return result;
     }
 

@@ -146,15 +146,19 @@ final class StateFiles {
     /** Returns the lines of all copies. */
     Set<String> readLines(String suffix) {
         Set<String> lines = new HashSet<>();
+        visitLines(suffix, lines::add);
+        lines.remove("");
+        return lines;
+    }
+
+    void visitLines(String suffix, Consumer<String> visitor) {
         for (Path path : listCopies(suffix)) {
             try {
-                LineFiles.visitLines(path, lines::add);
+                LineFiles.visitLines(path, visitor);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot read " + path, exception);
             }
         }
-        lines.remove("");
-        return lines;
     }
 
     void appendLines(String suffix, List<String> lines) {

@@ -1,6 +1,7 @@
 package org.australis.connectors.ingest;
 
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import org.australis.client.Source;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.RowSorter;
+import org.australis.connectors.input.UnconvertedLinesException;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
@@ -22,6 +24,8 @@ final class StreamPump {
     private static final long BOUNDARY_INTERVAL_NANOS = 50 * Timestamps.MILLISECOND;
     private static final long STORE_INTERVAL_NANOS = Timestamps.SECOND;
     private static final long SEGMENT_BYTES = 512 << 10;
+    private static final long MAX_UNADMITTED_BACKLOG_BYTES = 64 << 20;
+    private static final long MIN_BACKLOG_AGE_NANOS = 60 * Timestamps.SECOND;
 
     private final IngestTarget target;
     private final IngestOptions options;
@@ -40,6 +44,7 @@ final class StreamPump {
     private long paceStartTime = Timestamps.BEGINNING;
     private long paceStartNanos;
     private int verifiedStreamCount;
+    private long unadmittedBacklogBytes;
 
     /** The end of the lost spans that stay open because the feed has only some of their rows. */
     private long excludedEnd = Timestamps.BEGINNING;
@@ -132,7 +137,13 @@ final class StreamPump {
     /** The valid rows that were read together with a fatal one, or after it, are spooled too, since the producer may not repeat them. */
     private void readRows(RowFeed feed, long timeoutNanos, RejectionLog log) throws InterruptedException {
         List<Rejection> rejections = new ArrayList<>();
-        Batch rows = feed.pollRows(timeoutNanos, rejections::add);
+        Batch rows;
+        try {
+            rows = feed.pollRows(timeoutNanos, rejections::add);
+        } catch (UnconvertedLinesException exception) {
+            exception.getRejections().forEach(log::writeRejection);
+            throw exception;
+        }
         if (rejections.isEmpty() || log.skipsRows() || hasSpool) {
             intake.addRows(rows, feed::consumeInput);
         }
@@ -283,6 +294,20 @@ final class StreamPump {
         }
         acknowledged.addSegments(to, segments, findEmptyEnd(), acknowledgements);
         sentBoundary = to;
+        if (options.mode() == IngestOptions.Mode.TOPIC) {
+            limitBacklog(rows, to);
+        }
+    }
+
+    /** Only live rows need to overtake unacknowledged ones. A backlog waits in its topic, and not in temporary files. */
+    private void limitBacklog(Batch rows, long to) {
+        if (to < Timestamps.fromInstant(Instant.now()) - MIN_BACKLOG_AGE_NANOS) {
+            unadmittedBacklogBytes += rows.estimateBytes();
+        }
+        if (unadmittedBacklogBytes >= MAX_UNADMITTED_BACKLOG_BYTES) {
+            source.waitForAdmissions();
+            unadmittedBacklogBytes = 0;
+        }
     }
 
     /** Returns the time before which the input has no unsent row. A stream that joins the run is empty up to it. */

@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.StreamAssigner;
 
@@ -23,14 +23,14 @@ final class UnknownStreamRows {
     private final Set<String> acquiredLabels = new HashSet<>();
 
     /** Returns the digests that are final at once. */
-    List<String> addRejections(List<Rejection> rejections, Function<Rejection, String> digests) {
+    List<String> addRejections(List<Rejection> rejections, BiFunction<Rejection, String, String> digests) {
         List<String> finalDigests = new ArrayList<>();
         for (Rejection rejection : rejections) {
             String label = StreamAssigner.findUnknownStreamLabel(rejection);
             if (label != null && acquiredLabels.contains(label)) {
-                finalDigests.add(digests.apply(rejection));
+                finalDigests.add(digests.apply(rejection, label));
             } else if (label != null) {
-                entries.add(new Entry(label, digests.apply(rejection)));
+                entries.add(new Entry(label, digests.apply(rejection, label)));
             }
             if (entries.size() > MAX_RECORD_COUNT) {
                 entries.removeFirst();

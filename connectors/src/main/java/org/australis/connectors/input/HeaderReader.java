@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeaderReader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
+    private static final int MAX_LOOKAHEAD_LINE_COUNT = 2000;
     private static final String AVRO_MAGIC = "Obj\1";
 
     private final Input input;
@@ -25,6 +28,10 @@ final class HeaderReader {
     private final List<Delimiter> delimiters;
     private final List<TextRecord> titleLines = new ArrayList<>();
     private InputLayout layout;
+    /** The line of the first whole JSON object of a pipe, or 0 until it is buffered. */
+    private long objectLineNumber;
+
+    private boolean acceptsTitles;
     private @Nullable Candidate closestCandidate;
     private @Nullable DelimitedFormat commentedHeader;
 
@@ -39,13 +46,15 @@ final class HeaderReader {
         delimiters = layout.listDelimiters();
     }
 
-    /** Returns the format and leaves {@code lines} at the first record, or returns null if the input has no content. */
+    /** Returns the format and leaves {@code lines} at the first record, or returns null if the input has no content. With {@code mayContinueInput}, an earlier run may have read the start of the input. */
     @Nullable
-    RecordFormat readFormat(LineReader lines) throws IOException {
-
+    RecordFormat readFormat(LineReader lines, boolean mayContinueInput) throws IOException {
         for (TextRecord line; titleLines.size() <= MAX_TITLE_LINE_COUNT && (line = lines.readLine()) != null; ) {
             String text = line.text().strip();
             if (text.isEmpty()) {
+                continue;
+            }
+            if (mayContinueInput && !layout.isComment(text) && trySkipLineBeforeObject(line, lines)) {
                 continue;
             }
             if (text.startsWith(AVRO_MAGIC)) {
@@ -120,6 +129,67 @@ final class HeaderReader {
         return titleLines;
     }
 
+    /** Returns whether {@code line} precedes the first buffered JSON object, and has been handled as a title or a bad row. */
+    private boolean trySkipLineBeforeObject(TextRecord line, LineReader lines) {
+        if (objectLineNumber == 0
+                && layout.fieldNames().isEmpty()
+                && commentedHeader == null
+                && titleLines.stream().noneMatch(HeaderReader::isArrayStart)) {
+            findFirstObject(line, lines);
+        }
+        boolean precedesObject = line.lineNumber() < objectLineNumber;
+        if (precedesObject) {
+            titleLines.add(line);
+        }
+        if (objectLineNumber > 0) {
+            rejectTitlesOfObjects();
+        }
+        return precedesObject;
+    }
+
+    private void findFirstObject(TextRecord firstLine, LineReader lines) {
+        boolean hasMarker = false;
+        for (TextRecord line : Stream.concat(Stream.of(firstLine), lines.listBufferedLines().stream())
+                .limit(MAX_LOOKAHEAD_LINE_COUNT)
+                .toList()) {
+            if (lines.isMarker(line)) {
+                hasMarker = true;
+            } else if (isObject(line) && layout.isRecord(line.text())) {
+                objectLineNumber = line.lineNumber();
+                acceptsTitles = !hasMarker && objectLineNumber - firstLine.lineNumber() <= MAX_TITLE_LINE_COUNT;
+                return;
+            } else if (line.text().strip().equals("{") || isArrayStart(line) || isHeader(line)) {
+                return;
+            }
+        }
+    }
+
+    private boolean isHeader(TextRecord line) {
+        String text =
+                Objects.requireNonNullElse(layout.findCommentText(line.text().strip()), line.text());
+        return delimiters.stream()
+                .map(delimiter -> DelimitedFormat.fromHeader(delimiter, text).getFieldNames())
+                .anyMatch(names -> !names.listUsedFields(table, layout).isEmpty()
+                        && names.listMissingColumns(table, layout).isEmpty());
+    }
+
+    private static boolean isObject(TextRecord line) {
+        return line.text().strip().startsWith("{") && JsonLinesFormat.describeMalformedObject(line) == null;
+    }
+
+    private static boolean isArrayStart(TextRecord line) {
+        return line.text().matches("\\s*\\[\\s*(\\{.*)?");
+    }
+
+    /** Between two objects, such lines would be bad rows too. */
+    private void rejectTitlesOfObjects() {
+        titleLines.stream()
+                .filter(title -> !acceptsTitles || mayBeJson(title) || !title.validUtf8())
+                .forEach(title -> rejections.accept(new Rejection(
+                        input.name(), title.lineNumber(), null, "expected one JSON object per line", title.text())));
+        titleLines.clear();
+    }
+
     /** Such a line is not a title: it may be a damaged object, or the start of an array. */
     private static boolean mayBeJson(TextRecord line) {
         return line.text().chars().anyMatch(character -> "[{}\"".indexOf(character) >= 0);
@@ -177,7 +247,7 @@ final class HeaderReader {
         String cause = "expected a JSON object, or a header that names the columns of table '" + table.name()
                 + "', but found " + Values.quoteText(first.text())
                 + "; describe another layout with the columns and delimiter options";
-        if (first.text().matches("\\s*\\[\\s*(\\{.*)?")) {
+        if (isArrayStart(first)) {
             cause = "the file is a JSON array; expected JSON Lines, with one object per line";
         }
 

@@ -97,6 +97,8 @@ public final class InputReader implements AutoCloseable {
             for (RowChunk chunk; (chunk = pollChunk(timeoutNanos)) != null; ) {
                 remainingChunks.add(chunk);
             }
+        } catch (UnconvertedLinesException exception) {
+            exception.getRejections().forEach(rejection -> remainingChunks.add(RowChunk.createRejected(rejection)));
         } catch (CancellationException | AustralisException | UncheckedIOException _) {
             // An error ends the input, and the caller already has an earlier one.
         }

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class LineReader {
     private boolean ended;
     private boolean joinsObjects;
     private boolean isInsideObject;
+    private final List<TextRecord> objectLines = new ArrayList<>();
     private @Nullable TextRecord unreadLine;
 
     /**
@@ -83,6 +86,7 @@ final class LineReader {
     /** An unclosed object fails the whole input, since the records after it cannot be told apart. */
     private TextRecord readIndentedObject(TextRecord first) throws IOException {
         isInsideObject = true;
+        objectLines.add(first);
         StringBuilder text = new StringBuilder(first.text());
         boolean validUtf8 = first.validUtf8();
         for (int depth = 1; depth > 0; ) {
@@ -92,11 +96,13 @@ final class LineReader {
                         first.lineNumber(),
                         "the indented object has no closing brace within " + MAX_RECORD_BYTES + " bytes");
             }
+            objectLines.add(line);
             text.append('\n').append(line.text());
             validUtf8 &= line.validUtf8();
             depth += JsonLinesFormat.computeDepthChange(line.text());
         }
         isInsideObject = false;
+        objectLines.clear();
         return new TextRecord(first.lineNumber(), text.toString(), validUtf8);
     }
 
@@ -191,6 +197,33 @@ final class LineReader {
         start = blockEnd;
         lineCount += count;
         return block;
+    }
+
+    /** Returns the lines and markers that {@link #readLine} could reach without a read. */
+    List<TextRecord> listBufferedLines() {
+        List<TextRecord> lines = new ArrayList<>();
+        if (unreadLine != null) {
+            lines.add(unreadLine);
+        }
+        long lineNumber = lineCount;
+        boolean followsCarriageReturn = afterCarriageReturn;
+        for (int from = start, to; from < end; from = to + 1) {
+            to = findLineEnd(from);
+            if (!followsCarriageReturn || buffer[from] != '\n') {
+                lines.add(decodeLine(++lineNumber, buffer, from, to - from));
+            }
+            followsCarriageReturn = to < end && buffer[to] == '\r';
+        }
+        return lines;
+    }
+
+    boolean isMarker(TextRecord line) {
+        return markers.isMarker(line);
+    }
+
+    /** Returns the lines of an indented object that has not been returned. */
+    List<TextRecord> getObjectLines() {
+        return objectLines;
     }
 
     /** Makes the next {@link #readLine} return {@code line} again. */

@@ -93,7 +93,12 @@ public final class PipeLineStream extends InputStream {
     @Override
     public void close() throws IOException {
         try (pipe) {
-            activity.deferral.consumePendingBytes();
+            // Only closing the reader interrupts its thread, and no row is spooled after that.
+            if (Thread.currentThread().isInterrupted()) {
+                activity.deferral.cancelConsumption();
+            } else {
+                activity.deferral.consumePendingBytes();
+            }
         }
     }
 

@@ -61,6 +61,11 @@ final class ReadDeferral {
         }
     }
 
+    /** Leaves the pending bytes in the pipe for its next reader. None of their rows may be spooled. */
+    synchronized void cancelConsumption() {
+        pendingConsumption = null;
+    }
+
     synchronized void endDeferral() {
         isActive = false;
         consumePendingBytes();

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ final class RecordReader {
     private @Nullable TextRecord openQuoteLine;
     private List<TextRecord> records = new ArrayList<>();
     private int characterCount;
+    /** The lines from {@link #openQuoteLine} on. */
+    private final List<TextRecord> quotedLines = new ArrayList<>();
 
     /** Ends the chunk before a read that may block. */
     private final class IdleReportingStream extends FilterInputStream {
@@ -55,6 +59,58 @@ final class RecordReader {
 
     /** Reads to the end of the input. */
     void readRecords(InputStream stream) throws IOException {
+        try {
+            readLines(stream);
+        } catch (AustralisException exception) {
+            if (!isPipe() || exception instanceof ReplacedFileException) {
+                throw exception;
+            }
+            throw new UnconvertedLinesException(
+                    exception,
+                    listUnconvertedLines()
+                            .filter(line -> !line.text().isBlank())
+                            .map(line -> new Rejection(
+                                    input.name(), line.lineNumber(), null, "an error has ended the input", line.text()))
+                            .toList());
+        }
+    }
+
+    private boolean isPipe() {
+        return context.activity().isStoppable();
+    }
+
+    private Stream<TextRecord> listUnconvertedLines() {
+        LineReader lines = Objects.requireNonNull(lineReader);
+        return Stream.of(
+                        converter == null ? header.getTitleLines() : List.<TextRecord>of(),
+                        quotedLines,
+                        lines.getObjectLines(),
+                        lines.listBufferedLines())
+                .flatMap(List::stream);
+    }
+
+    /** A pipe may continue with any object of an earlier run's input, so the later objects also supply the keys of expressions. */
+    private RecordConverter createFirstConverter(ConversionRules rules, RecordFormat format, LineReader lines) {
+        try {
+            return new RecordConverter(input, rules, format);
+        } catch (AustralisException exception) {
+            if (!isPipe() || !(format instanceof JsonLinesFormat json)) {
+                throw exception;
+            }
+            List<TextRecord> objects = lines.listBufferedLines();
+            List<String> keys = objects.stream()
+                    .flatMap(line -> json.listKeys(line.text()).stream())
+                    .distinct()
+                    .toList();
+            return new RecordConverter(
+                    input,
+                    rules,
+                    new JsonLinesFormat(
+                            rules.table(), rules.layout(), objects.getFirst().text(), keys));
+        }
+    }
+
+    private void readLines(InputStream stream) throws IOException {
         ConversionRules rules = context.rules();
         MarkerConverter markers = new MarkerConverter(input, rules);
         LineReader lines = new LineReader(
@@ -73,16 +129,17 @@ final class RecordReader {
                 this::handleWriterEnd);
 
         lineReader = lines;
-        RecordFormat format = header.readFormat(lines);
+        RecordFormat format = header.readFormat(lines, isPipe());
         if (format == null) {
             return;
         }
         rules = new ConversionRules(rules.table(), header.getLayout(), rules.streams(), rules.expressions());
-        converter = new RecordConverter(input, rules, format);
-        RowChunk titles = converter.convertRecords(header.getTitleLines());
+        RecordConverter firstConverter = createFirstConverter(rules, format, lines);
+        RowChunk titles = firstConverter.convertRecords(header.getTitleLines());
         if (!titles.getRows().isEmpty()) {
             throw input.createError(titles.getLineNumber(0), "a row of data is above the header");
         }
+        converter = firstConverter;
         if (format instanceof DelimitedFormat delimited) {
             headers = new HeaderTracker(input, rules, delimited, header.isCommented(delimited));
         }
@@ -151,12 +208,14 @@ final class RecordReader {
     /** An unclosed quote fails the whole input, since the records after it cannot be told apart. In a datagram, it makes a bad row. */
     private TextRecord readQuotedLines(TextRecord first, LineReader lines) throws IOException {
         openQuoteLine = first;
+        quotedLines.add(first);
         StringBuilder text = new StringBuilder(first.text());
         boolean validUtf8 = first.validUtf8();
         for (TextRecord line;
                 text.length() <= LineReader.MAX_RECORD_BYTES
                         && lines.mayContinueRecord()
                         && (line = lines.readLine()) != null; ) {
+            quotedLines.add(line);
             text.append('\n').append(line.text());
             validUtf8 &= line.validUtf8();
             if (Delimiter.hasOddQuoteCount(line.text())) {
@@ -172,6 +231,7 @@ final class RecordReader {
     }
 
     private void addRecord(TextRecord source) {
+        quotedLines.clear();
         records.add(source);
         characterCount += source.text().length();
         if (records.size() == MAX_CHUNK_RECORDS || characterCount >= MAX_CHUNK_CHARACTERS) {

@@ -117,7 +117,8 @@ public final class RejectionLog implements Closeable {
                 .reduce(RowHash.mix(lineNumber), (hash, character) -> RowHash.mix(hash + character));
     }
 
-    private void writeRejection(Rejection rejection) {
+    /** Only writes it to the file, for a command that fails with another error. */
+    public void writeRejection(Rejection rejection) {
         long hash = hashRecord(rejection.file(), rejection.line(), rejection.text());
         if (earlierCountsByHash.get(hash) > 0) {
             earlierCountsByHash.addTo(hash, -1);

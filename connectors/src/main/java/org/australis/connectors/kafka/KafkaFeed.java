@@ -7,19 +7,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.ingest.RowFeed;
 import org.australis.connectors.input.MessageConverter;
 import org.australis.connectors.input.Rejection;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +55,12 @@ final class KafkaFeed implements RowFeed {
     /** The value that {@link #assignedBoundary} had before {@link #partitionCountRequest} was sent. */
     private long requestedBoundary = Timestamps.BEGINNING;
 
-    private @Nullable KafkaFuture<Integer> partitionCountRequest;
+    private @Nullable KafkaFuture<TopicDescription> partitionCountRequest;
+    /** Zero until a broker has reported one. */
+    private Uuid topicId = Uuid.ZERO_UUID;
+
     private boolean needsCommit;
+    private boolean hasUncommittedProbe;
     private boolean hasAcknowledgement;
     private long requestNanos = System.nanoTime();
 
@@ -85,14 +93,28 @@ final class KafkaFeed implements RowFeed {
     public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException {
         // Before the first acknowledgement, a commit would hide missing input from the next run.
         if (needsCommit && (hasAcknowledgement || describeMissingInput() == null)) {
-            if (!consumer.tryCommitOffsets(collectOffsets())) {
+            boolean isCommitted = consumer.tryCommitOffsets(collectOffsets());
+            outages.recordRequest(isCommitted, System.nanoTime());
+            if (!isCommitted) {
                 probe.reportReachability(false);
                 return Batch.EMPTY;
             }
             needsCommit = false;
+            if (hasUncommittedProbe) {
+                // The interval starts here, so that a long round trip leaves time to take the pending chunks.
+                clockNanos = System.nanoTime();
+                hasUncommittedProbe = false;
+            }
         }
         if (readers.isEmpty()) {
-            addNewPartitions(consumer.fetchPartitionCount());
+            int partitionCount = consumer.fetchPartitionCount();
+            TopicDescription topic =
+                    TopicProbe.waitForResult(probe.requestDescription()).orElse(null);
+            if (topic == null) {
+                return Batch.EMPTY;
+            }
+            verifyTopicId(topic);
+            addNewPartitions(partitionCount);
             topicCheckNanos = System.nanoTime();
         } else if (chunks.size() < MAX_PENDING_CHUNK_COUNT) {
             long waitNanos = assignedBoundary > boundary ? Math.min(timeoutNanos, REQUEST_POLL_NANOS) : timeoutNanos;
@@ -189,7 +211,10 @@ final class KafkaFeed implements RowFeed {
     /** A boundary holds for the topic only if no partition has been added by the time that the others reached it. */
     private void confirmBoundary() throws InterruptedException {
         if (partitionCountRequest != null && partitionCountRequest.isDone()) {
-            int partitionCount = TopicProbe.waitForResult(partitionCountRequest).orElse(0);
+            Optional<TopicDescription> topic = TopicProbe.waitForResult(partitionCountRequest);
+            topic.ifPresent(this::verifyTopicId);
+            int partitionCount =
+                    topic.map(description -> description.partitions().size()).orElse(0);
             partitionCountRequest = null;
             if (partitionCount == readers.size()) {
                 boundary = requestedBoundary;
@@ -201,7 +226,20 @@ final class KafkaFeed implements RowFeed {
                 && System.nanoTime() - requestNanos >= REQUEST_INTERVAL_NANOS) {
             requestNanos = System.nanoTime();
             requestedBoundary = assignedBoundary;
-            partitionCountRequest = probe.requestPartitionCount();
+            partitionCountRequest = probe.requestDescription();
+        }
+    }
+
+    /** The offsets of a deleted topic may also be valid in a new one of the same name. */
+    private void verifyTopicId(TopicDescription topic) {
+        Uuid currentId = Objects.requireNonNullElse(topic.topicId(), Uuid.ZERO_UUID);
+        if (topicId.equals(Uuid.ZERO_UUID)) {
+            topicId = currentId;
+        } else if (!currentId.equals(Uuid.ZERO_UUID) && !currentId.equals(topicId)) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND,
+                    "Kafka topic '" + input.topic() + "' was deleted and created again, so its unread rows may be lost."
+                            + " If they exist elsewhere, ingest them first. The next run starts at the earliest record");
         }
     }
 
@@ -214,7 +252,7 @@ final class KafkaFeed implements RowFeed {
     }
 
     private void addNewPartitions(int partitionCount) throws InterruptedException {
-        Map<TopicPartition, PartitionCheckpoint> checkpoints = consumer.assignNewPartitions(partitionCount);
+        Map<TopicPartition, PartitionCheckpoint> checkpoints = consumer.assignNewPartitions(partitionCount, topicId);
         if (checkpoints.isEmpty()) {
             return;
         }
@@ -240,11 +278,15 @@ final class KafkaFeed implements RowFeed {
         });
         if (input.boundaries().maxLag() != null && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
             long clockBoundary = input.boundaries().computeClockBoundary();
-            Map<TopicPartition, Long> offsets = probe.probeHighWatermarks(readers.keySet());
-            if (!offsets.isEmpty() && probe.canReplicateRecords() && outages.recordAnswer(System.nanoTime())) {
+            Map<TopicPartition, Long> offsets = probeHighWatermarks();
+            boolean isAvailable = !offsets.isEmpty()
+                    && probe.canReplicateRecords(() -> outages.recordRequest(true, System.nanoTime()));
+            outages.recordRequest(isAvailable, System.nanoTime());
+            if (isAvailable && outages.recordAnswer(System.nanoTime())) {
                 offsets.forEach((partition, offset) -> needsCommit |=
                         Objects.requireNonNull(readers.get(partition)).offerClockBoundary(offset, clockBoundary));
             }
+            hasUncommittedProbe = needsCommit;
             clockNanos = System.nanoTime();
         }
         if (!input.exitsAtEnd() && System.nanoTime() - topicCheckNanos >= TOPIC_CHECK_INTERVAL_NANOS) {
@@ -254,12 +296,20 @@ final class KafkaFeed implements RowFeed {
         }
     }
 
+    private Map<TopicPartition, Long> probeHighWatermarks() throws InterruptedException {
+        // The interval since the previous request is no part of this one's duration.
+        outages.recordRequest(true, System.nanoTime());
+        Map<TopicPartition, Long> offsets = probe.probeHighWatermarks(readers.keySet());
+        outages.recordRequest(!offsets.isEmpty(), System.nanoTime());
+        return offsets;
+    }
+
     private boolean isFarAhead(PartitionReader reader) {
         return reader.cursor.countLeadingRecords(boundary) > MAX_LEADING_RECORD_COUNT;
     }
 
     private void checkTopic() throws InterruptedException {
-        if (probe.probeHighWatermarks(readers.keySet()).isEmpty()) {
+        if (probeHighWatermarks().isEmpty()) {
             return;
         }
         List<String> slowest = readers.entrySet().stream()
@@ -282,7 +332,7 @@ final class KafkaFeed implements RowFeed {
     private Map<TopicPartition, OffsetAndMetadata> collectOffsets() {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         readers.forEach((partition, reader) -> offsets.put(
-                partition, reader.cursor.createCheckpoint(acknowledgedBoundary).encodeOffset()));
+                partition, reader.cursor.createCheckpoint(acknowledgedBoundary).encodeOffset(topicId)));
         return offsets;
     }
 }

@@ -12,23 +12,36 @@ final class OutageTracker {
 
     private final long maxLagNanos;
     private long answerNanos;
+    private long requestEndNanos;
+    /** Whether a request since {@link #answerNanos} has failed, or has ended more than the timeout after its predecessor. */
+    private boolean hasInterruption;
+
     private long suspensionEndNanos;
 
     OutageTracker(long maxLagNanos, long nowNanos) {
         this.maxLagNanos = maxLagNanos;
         answerNanos = nowNanos;
+        requestEndNanos = nowNanos;
         suspensionEndNanos = nowNanos + maxLagNanos;
+    }
+
+    /** Records one of the requests between two calls of {@link #recordAnswer}, whose round trips may add up to more than the timeout. */
+    void recordRequest(boolean hasSucceeded, long nowNanos) {
+        hasInterruption |= !hasSucceeded || nowNanos - requestEndNanos > TopicProbe.TIMEOUT.toNanos();
+        requestEndNanos = nowNanos;
     }
 
     /** Records that the leaders of all partitions have answered, and returns whether the clock may set a boundary. */
     boolean recordAnswer(long nowNanos) {
+        recordRequest(true, nowNanos);
         long gapNanos = nowNanos - answerNanos;
         answerNanos = nowNanos;
-        if (gapNanos > TopicProbe.TIMEOUT.toNanos()) {
+        if (hasInterruption && gapNanos > TopicProbe.TIMEOUT.toNanos()) {
             // An exponential backoff is at most as long as the outage.
             long durationNanos = Math.min(gapNanos, MAX_RECONNECT_NANOS) + maxLagNanos;
             suspensionEndNanos = nowNanos + Math.max(durationNanos, suspensionEndNanos - nowNanos);
         }
+        hasInterruption = false;
         return nowNanos - suspensionEndNanos >= 0;
     }
 }

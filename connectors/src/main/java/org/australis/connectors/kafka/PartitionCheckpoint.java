@@ -3,8 +3,11 @@ package org.australis.connectors.kafka;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
@@ -27,6 +30,8 @@ record PartitionCheckpoint(
     /** Version 1 has no clock boundaries. */
     private static final String FORMAT = FORMAT_NAME + "2";
 
+    private static final Pattern TOPIC_ID_SUFFIX = Pattern.compile("#([-\\w]{22})$");
+
     /** From {@code offset} on, a row before {@code time} is late. */
     record ClockBoundary(long offset, long time) {}
 
@@ -45,9 +50,18 @@ record PartitionCheckpoint(
                 List.of());
     }
 
+    /** A run may commit to a new topic of the same name before it detects the change. */
+    static boolean isOfOtherTopic(OffsetAndMetadata committed, Uuid topicId) {
+        Matcher suffix = TOPIC_ID_SUFFIX.matcher(committed.metadata());
+        return committed.metadata().startsWith(FORMAT_NAME)
+                && !topicId.equals(Uuid.ZERO_UUID)
+                && suffix.find()
+                && !suffix.group(1).equals(topicId.toString());
+    }
+
     /** An offset that another tool has committed has no state. */
     static PartitionCheckpoint decodeOffset(OffsetAndMetadata committed) {
-        String metadata = committed.metadata();
+        String metadata = TOPIC_ID_SUFFIX.matcher(committed.metadata()).replaceFirst("");
         if (!metadata.startsWith(FORMAT_NAME)) {
             return createAt(committed.offset());
         }
@@ -78,7 +92,7 @@ record PartitionCheckpoint(
                 futureRanges);
     }
 
-    OffsetAndMetadata encodeOffset() {
+    OffsetAndMetadata encodeOffset(Uuid topicId) {
         return new OffsetAndMetadata(
                 position.offset(),
                 FORMAT + " " + position.latestTime() + " " + position.boundary() + " " + readOffset + " "
@@ -89,6 +103,7 @@ record PartitionCheckpoint(
                         + futureRanges.stream()
                                 .map(range ->
                                         ";" + range.firstOffset() + " " + range.lastOffset() + " " + range.minTime())
-                                .collect(Collectors.joining()));
+                                .collect(Collectors.joining())
+                        + (topicId.equals(Uuid.ZERO_UUID) ? "" : "#" + topicId));
     }
 }

@@ -14,6 +14,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.australis.core.AustralisException;
@@ -43,7 +44,7 @@ final class TopicConsumer implements AutoCloseable {
     }
 
     /** Assigns those of the topic's {@code partitionCount} partitions that are not assigned yet, and returns where each resumes. */
-    Map<TopicPartition, PartitionCheckpoint> assignNewPartitions(int partitionCount) {
+    Map<TopicPartition, PartitionCheckpoint> assignNewPartitions(int partitionCount, Uuid topicId) {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(input.topic(), index))
                 .toList();
@@ -56,6 +57,9 @@ final class TopicConsumer implements AutoCloseable {
         Map<TopicPartition, PartitionCheckpoint> checkpoints = new HashMap<>();
         consumer.beginningOffsets(newPartitions).forEach((partition, firstOffset) -> {
             OffsetAndMetadata committed = committedOffsets.get(partition);
+            if (committed != null && PartitionCheckpoint.isOfOtherTopic(committed, topicId)) {
+                committed = null;
+            }
             if (committed == null && firstOffset > 0) {
                 unverifiedOffsets.put(partition, firstOffset);
             }

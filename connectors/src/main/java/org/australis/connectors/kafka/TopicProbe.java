@@ -59,9 +59,9 @@ final class TopicProbe implements AutoCloseable {
 
     /**
      * Returns whether new records can reach the high watermarks. Those stand still while an in-sync replica is down, or a
-     * partition has fewer than {@code min.insync.replicas}, although its leader answers.
+     * partition has fewer than {@code min.insync.replicas}, although its leader answers. {@code answerListener} runs after the first of the requests.
      */
-    boolean canReplicateRecords() throws InterruptedException {
+    boolean canReplicateRecords(Runnable answerListener) throws InterruptedException {
         int timeoutMillis = (int) TIMEOUT.toMillis();
         TopicDescription topic = waitForResult(admin.describeTopics(
                                 List.of(input.topic()), new DescribeTopicsOptions().timeoutMs(timeoutMillis))
@@ -71,6 +71,7 @@ final class TopicProbe implements AutoCloseable {
         if (topic == null) {
             return false;
         }
+        answerListener.run();
         Map<Integer, KafkaFuture<?>> requestsByFollower = new HashMap<>();
         int minInSyncCount = Integer.MAX_VALUE;
         for (TopicPartitionInfo partition : topic.partitions()) {
@@ -130,12 +131,10 @@ final class TopicProbe implements AutoCloseable {
         }
     }
 
-    KafkaFuture<Integer> requestPartitionCount() {
+    KafkaFuture<TopicDescription> requestDescription() {
         return admin.describeTopics(List.of(input.topic()))
                 .allTopicNames()
-                .thenApply(topics -> Objects.requireNonNull(topics.get(input.topic()))
-                        .partitions()
-                        .size());
+                .thenApply(topics -> Objects.requireNonNull(topics.get(input.topic())));
     }
 
     /** Returns nothing if the request has failed and may be repeated. */

@@ -35,7 +35,7 @@ class SuccessorDetectorTest {
         Path path = Files.writeString(directory.resolve("live"), "2\n");
         RotationScan scan = RotationScan.createInitial(START_MILLIS, List.of(olderFile));
         detector = new SuccessorDetector(
-                directory, path, Files.readAttributes(path, BasicFileAttributes.class), () -> scan);
+                directory, path, Files.readAttributes(path, BasicFileAttributes.class), START_MILLIS, () -> scan);
         Files.delete(olderFile);
         Files.move(path, olderFile);
         Files.createFile(path);
@@ -45,6 +45,7 @@ class SuccessorDetectorTest {
     @ValueSource(strings = {"1\n", "2\n", ""})
     void compressedCopyIsNoSuccessor(String content) throws IOException {
         Files.write(directory.resolve("live.2.gz"), compressText(content));
+        assertThat(detector.mayHaveSuccessor()).isFalse();
         assertThat(detector.hasSuccessorSince(START_MILLIS)).isFalse();
     }
 
@@ -76,6 +77,24 @@ class SuccessorDetectorTest {
         assertThat(detector.hasSuccessorSince(START_MILLIS)).isFalse();
         Files.write(directory.resolve("live.0.gz"), compressText("3\n"));
         assertThat(detector.hasSuccessorSince(START_MILLIS)).isTrue();
+    }
+
+    @Test
+    void newContentStopsTheClockDespiteALaterWriteToTheOpenFile() throws IOException {
+        assertThat(detector.mayHaveSuccessor()).isFalse();
+        Files.setLastModifiedTime(
+                Files.writeString(directory.resolve("live.0"), "3\n"), FileTime.fromMillis(START_MILLIS + 1000));
+        assertThat(detector.mayHaveSuccessor()).isTrue();
+    }
+
+    @Test
+    void onlyASecondFileThatCannotBeComparedStopsTheClock() throws IOException {
+        Files.writeString(directory.resolve("live.2.xz"), "7zXZ");
+        Path successor = Files.writeString(directory.resolve("successor"), "7zXZ");
+        Files.delete(directory.resolve("live.1"));
+        assertThat(detector.mayHaveSuccessor()).isFalse();
+        Files.move(successor, directory.resolve("live.1.xz"));
+        assertThat(detector.mayHaveSuccessor()).isTrue();
     }
 
     private static byte[] compressText(String text) throws IOException {

@@ -16,6 +16,19 @@ class OutageTrackerTest {
         assertThat(findFirstClockSecond(100)).isEqualTo(100 + 10 + 5);
     }
 
+    @Test
+    void roundTripsThatAddUpToTheTimeoutAreNoOutage() {
+        assertThat(probeTwiceASecond(0, 10, true)).isTrue();
+        assertThat(probeTwiceASecond(10, 12, false)).isFalse();
+    }
+
+    private boolean probeTwiceASecond(long fromSecond, long toSecond, boolean hasSucceeded) {
+        for (long index = 2 * fromSecond; index < 2 * toSecond; index++) {
+            tracker.recordRequest(hasSucceeded, index * Timestamps.SECOND / 2);
+        }
+        return tracker.recordAnswer(toSecond * Timestamps.SECOND);
+    }
+
     /** A producer with {@code reconnect.backoff.max.ms=30000} delivers its backlog up to 30 s after the outage. */
     @Test
     @ExpectedToFail(value = "N37", withExceptions = AssertionError.class)

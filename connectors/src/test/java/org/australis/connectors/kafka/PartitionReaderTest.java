@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.Uuid;
 import org.australis.connectors.ingest.BoundaryOptions;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.MessageConverter;
@@ -60,7 +61,7 @@ class PartitionReaderTest {
                         .values()
                         .removeIf(time -> time >= run.checkpoint().acknowledgedTime());
                 acknowledgedRows.addAll(run.timesByRow().keySet());
-                checkpoint = PartitionCheckpoint.decodeOffset(run.checkpoint().encodeOffset());
+                checkpoint = PartitionCheckpoint.decodeOffset(run.checkpoint().encodeOffset(Uuid.ONE_UUID));
             }
             acknowledgedRows.addAll(readRecords(records, checkpoint, random, lateOffsets)
                     .timesByRow()
