@@ -11,6 +11,7 @@ Known from [incomparable-versions](incomparable-versions.md). The stable record 
 | A replacement | The subscriber discarded its whole feed, and the replica that it then reached could lack that input. | It discards only what is beyond the boundary. | `HeldVersionsTest` |
 | The Python client reconnects | It undid all tentative rows. | It stores them in a temporary database. An earlier version stays until one is complete, or has all of its rows and lacks no other input. | `test_held_versions.py` |
 | Two versions name the same absent site | A label named sites, not spans, so `VersionMerger` took any revision with the same or fewer sites. | See [absent spans](#absent-spans). | `VersionMergerTest`, `IncomparableVersionsTest.revisionOverLessInputOfTheSameSitesRemovesNoDeliveredRow` |
+| A site is added | A replica that does not know the site names only unknown streams, which counted as the least absence. An absent site of that region also absorbed that entry. | The entry stays in the label. Such a version replaces only one whose rows it has, and is otherwise delivered beside it. | `VersionMergerTest`, `AbsenceTrackerTest`, `RevisionLabelTest` |
 
 The docs of cc10a336 promised that undo of all rows. The client now undoes each span when it is replaced, which is an upgrade step.
 
@@ -21,7 +22,7 @@ Ruled out: Python takes a version whose label has only `backlog` or `uncommitted
 | Case | Cause |
 |---|---|
 | The absent spans are overstated | A site counts as absent if one of its streams is. A reader has at most 8 spans of a site. A stage whose inputs have different windows counts whole segments. |
-| A site is added | A replica that does not know the site omits it from its label. |
+| A `PAUSE` never commits | Probably, the primary's uncommitted empty spans count as complete input, while another member has the source's rows. Seed 7501952 showed it at bac05b94; it was not traced. |
 | A stage omits reachable input | It follows one of two incomparable versions, by their weight. |
 | Another HTTP program reconnects, or Python does with rows beyond a replacement that is not yet stable | The next node does not know what was delivered, and an event does not name the version that produced it. |
 
@@ -66,7 +67,11 @@ versions had equal spans but different input. There were four causes:
 | `Feed.labelAsImprovement` gave a revision the spans of the stored version. | The revision keeps its own. |
 | Beyond 8 spans, the newest were joined, which are those that revisions change. | The oldest are joined. |
 
-Afterwards none of 400 such seeds lost a tuple, those 195 included. Tests: `AbsenceTrackerTest`, `RevisionLabelTest`, and seed 34 of `RandomSimulationTest`.
+Afterwards none of 400 such seeds lost a tuple, those 195 included. Tests: `AbsenceTrackerTest`, `RevisionLabelTest`, and seed 34 of `RandomSimulationTest`,
+which had failed since 49d23f87 tightened `TentativeReplacement`.
+
+The WAN bytes of six `--chains` seeds changed by -2 to +2%. Two such seeds with under 16 KiB of credit passed before and fail now: 7710038 is late, and 7730004 is wrongly
+`stalled`. Both kinds of failure were known, and neither seed was traced.
 
 `AbsentSpans.clipEnd` could also keep an empty part, which the codec decoded as open-ended. That overstated a span, but never changed the named sites. Such parts are
 now dropped (`LabelSizeTest`).
@@ -74,4 +79,4 @@ now dropped (`LabelSizeTest`).
 **Failed attempt.** A prototype kept an incomplete version unless its own replica revised it, or the new one had all of its rows. In 31 seeds
 it kept a further version 4,061 times, and it missed a replica whose own input shrinks.
 
-Test, expected to fail: `VersionMergerTest.versionThatDoesNotKnowAnAddedSiteRemovesNoRow`, for an added site only.
+Test, expected to fail: `VersionMergerTest.versionWithFewerStreamsOfTheSameSiteRemovesNoRow`, for a partly absent site only. A mask of the site's absent streams in each span would fix that case. It was not attempted.

@@ -21,7 +21,8 @@ import org.australis.protocol.feed.MissingInputs.SetRelation;
  * <p>Invariants:
  *
  * <ul>
- *   <li>Each version of a span has a site, a fragment or a part of one that each other lacks. So a complete version is the only one.
+ *   <li>Each version of a span has a site, a fragment or a part of one that each other lacks, unless that one lacks unknown
+ *       streams. So a complete version is the only one.
  *   <li>A version is removed only for one that has all of its input, which takes its index.
  *   <li>In a monotonic query, no tentative row is removed until the input is complete.
  * </ul>
@@ -109,7 +110,7 @@ final class VersionMerger {
                     || (relation == SetRelation.EQUAL && !(isRevision && mayHaveOtherInput(incoming, old)))) {
                 return false;
             } else {
-                (isMonotonic || !lacksOtherSpan(incoming, old) ? replaced : merged).add(old);
+                (isMonotonic || !mayLackInputOf(incoming, old) ? replaced : merged).add(old);
                 incomingIndex = Math.min(incomingIndex, index);
             }
         }
@@ -129,6 +130,13 @@ final class VersionMerger {
     /** Both versions name the same absent sites and fragments. Equal spans prove no equal input, since each can have holes. */
     private static boolean mayHaveOtherInput(Segment version, Segment other) {
         return (lacksOtherSpan(other, version) || !lacksOtherSpan(version, other)) && haveDifferentRows(version, other);
+    }
+
+    /** {@code version} names no other absent site or fragment than {@code other} does. */
+    private static boolean mayLackInputOf(Segment version, Segment other) {
+        return lacksOtherSpan(version, other)
+                || (MissingInputs.lacksUnknownStreams(version.missing())
+                        && !RowMultisets.containsAllRows(version.decodeRows(), other.decodeRows()));
     }
 
     private static boolean lacksOtherSpan(Segment version, Segment other) {

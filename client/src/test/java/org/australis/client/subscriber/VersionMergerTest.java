@@ -91,7 +91,6 @@ class VersionMergerTest {
 
     /** Beyond a fence, both replicas name only unknown streams. The value is a count, and the first includes the added site. */
     @Test
-    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
     void versionThatDoesNotKnowAnAddedSiteRemovesNoRow() {
         List<MissingInput> unknownStreams =
                 List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of(), "", 0));
@@ -99,6 +98,16 @@ class VersionMergerTest {
             merger.mergeSegment(
                     Segment.create(0, 10, createSegment(0, 10, "", count).decodeRows(), unknownStreams), true, false);
         }
+
+        assertThat(formatVersions().getFirst()).contains("[5]");
+    }
+
+    /** The first version lacks one stream of site a, and the second all of them. Their labels are equal, and the value is a count. */
+    @Test
+    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
+    void versionWithFewerStreamsOfTheSameSiteRemovesNoRow() {
+        mergePartialRevision("a", 0, 5);
+        mergePartialRevision("a", 0, 3);
 
         assertThat(formatVersions().getFirst()).contains("[5]");
     }

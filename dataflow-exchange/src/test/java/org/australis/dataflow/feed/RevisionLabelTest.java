@@ -30,6 +30,14 @@ class RevisionLabelTest {
     }
 
     @Test
+    void keepsTheLabelOfARevisionThatAlsoLacksUnknownStreams() {
+        List<MissingInput> revised = List.of(describeSites("r01", "0"), describeSites("r01"));
+
+        assertThat(listRevisionLabels(List.of(describeSites("r01", "0")), revised))
+                .containsExactly(revised);
+    }
+
+    @Test
     void storedLabelGetsTheAbsentSpansOfTheRevision() {
         MissingInput site = describeSites("r01", "0").withSpan(AbsentSpans.createOpenSpan(-5, 20));
         List<MissingInput> stored = List.of(site.withReturned(true)

@@ -87,10 +87,13 @@ final class AbsenceTracker {
         lastAbsences.forEach(absence -> absence.until = to);
         removeExpired(from);
         if (mergedInputs == null) {
-            mergedInputs = MissingInputs.merge(absences.values().stream()
-                            .map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to))
-                            .toList())
+            // An entry with sites would absorb the one for the unknown streams of its region.
+            mergedInputs = absences.values().stream()
+                    .map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to))
+                    .collect(Collectors.partitioningBy(MissingInput::namesUnknownStreams))
+                    .values()
                     .stream()
+                    .flatMap(entries -> MissingInputs.merge(entries).stream())
                     .map(spans::attachSpans)
                     .collect(Collectors.toUnmodifiableList());
         }

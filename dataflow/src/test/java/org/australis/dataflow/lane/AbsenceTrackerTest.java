@@ -62,6 +62,16 @@ class AbsenceTrackerTest {
         assertThat(formatSpans(label)).hasSize(8).startsWith("0-250").endsWith("360-370", "380-390");
     }
 
+    @Test
+    void unknownStreamsRemainAnEntryBesideTheAbsentSitesOfTheirRegion() {
+        MissingInput unknownStreams = new MissingInput(MissingInput.Cause.ABSENT, "t", "r1", List.of(), "", 0);
+
+        assertThat(new AbsenceTracker("", 0)
+                        .recordStep(List.of(createLabel(0).getFirst(), unknownStreams), 0, 10, PANES))
+                .extracting(MissingInput::sites)
+                .containsExactly(List.of("a"), List.of());
+    }
+
     /** Each retained absence is merged at every change, and ends a step when it expires. */
     @Test
     void absencesWhoseSitesWereAbsentAgainAreNotRetained() {

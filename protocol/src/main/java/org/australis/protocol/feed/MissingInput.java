@@ -107,6 +107,11 @@ public record MissingInput(
         return withSpans(Map.copyOf(newSpans));
     }
 
+    /** Returns whether this entry stands for streams that may have been added, and that a scan or its consumer does not know yet. */
+    public boolean namesUnknownStreams() {
+        return cause == Cause.ABSENT && !region.isEmpty() && sites.isEmpty();
+    }
+
     /** Returns the keys that {@link #spans} can have. */
     public List<String> listSpanKeys() {
         return fragment.isEmpty() ? sites : List.of("");

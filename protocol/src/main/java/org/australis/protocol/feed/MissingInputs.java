@@ -133,6 +133,11 @@ public final class MissingInputs {
         return isSame;
     }
 
+    /** Returns whether some entry {@link MissingInput#namesUnknownStreams}. No comparison then proves that a version has the input of another. */
+    public static boolean lacksUnknownStreams(List<MissingInput> entries) {
+        return entries.stream().anyMatch(MissingInput::namesUnknownStreams);
+    }
+
     public static boolean haveSameAbsentInput(List<MissingInput> first, List<MissingInput> second) {
         return compareAbsentInput(first, second) == SetRelation.EQUAL;
     }
@@ -255,7 +260,8 @@ public final class MissingInputs {
         List<MissingInput> requiredEntries = entries.stream()
                 .filter(entry -> !coversAllSites || !entry.fragment().isEmpty())
                 .toList();
-        return !lacksOtherInput(requiredEntries, mergeReturnedInput(label));
+        return !lacksOtherInput(requiredEntries, mergeReturnedInput(label))
+                && (lacksUnknownStreams(label) || !lacksUnknownStreams(requiredEntries));
     }
 
     private static boolean isCovered(MissingInput entry, List<MissingInput> others) {
