@@ -17,10 +17,8 @@ final class FrontierFinality {
     private List<String> replicas;
     private boolean isFinal;
 
-    private final BootRegisters registers;
-    private DeliveryRegister register;
-    /** The end of all such output, if an earlier run on this node has left it in the register. */
-    private @Nullable Long previousRunEnd;
+    /** Has a value while the end of all such output is known, even if this replica has not reached it. */
+    private final DeliveryRegister register;
 
     /** Whether this replica has joined running peers, and may not have reached their output yet. */
     private boolean isJoining;
@@ -46,13 +44,14 @@ final class FrontierFinality {
                 && !query.getEntry().span().isRecomputed();
         isJoining = query.isAddedReplica(id.stage(), id.partition(), nodeName);
         sinceNanos = nowNanos;
-        this.registers = registers;
         register = new DeliveryRegister(registers, id, query.getEntry());
-        Long storedEnd = isFirstRun ? null : register.readFrontier();
+        DeliveryRegister.Value stored = register.findValue();
         // Output beyond the register shows that the disk has been used without it, as on another machine.
-        previousRunEnd = storedEnd != null && storedEnd >= recoveredFrontier ? storedEnd : null;
-        if (previousRunEnd == null) {
-            registers.deleteValue(id.toName());
+        if (isFirstRun || stored == null || stored.frontier() < recoveredFrontier) {
+            register.deleteValue();
+        } else {
+            // The first call of applyCatalog then finds the peers that were evicted meanwhile.
+            replicas = stored.replicas();
         }
         recordDelivery(recoveredFrontier);
     }
@@ -63,15 +62,14 @@ final class FrontierFinality {
         if (isFinal(loggedFrontier)) {
             return loggedFrontier;
         }
-        return previousRunEnd == null ? null : Math.max(previousRunEnd, loggedFrontier);
+        DeliveryRegister.Value stored = register.findValue();
+        return stored == null ? null : Math.max(stored.frontier(), loggedFrontier);
     }
 
     /** Must precede the delivery of stable output up to {@code frontier}. */
     void recordDelivery(long frontier) {
-        if (isFinal) {
-            register.advanceFrontier(frontier);
-        } else if (previousRunEnd != null) {
-            register.advanceFrontier(Math.max(previousRunEnd, frontier));
+        if (isFinal || register.findValue() != null) {
+            register.advanceFrontier(frontier, replicas);
         }
     }
 
@@ -99,23 +97,30 @@ final class FrontierFinality {
             isJoining = false;
         }
         List<String> currentReplicas = query.getReplicas(id.stage(), id.partition());
+        long deliveredEnd = loggedFrontier;
         for (String node : replicas) {
             if (!currentReplicas.contains(node) && !hasReachedFailure(node, loggedFrontier)) {
                 isFinal = false;
                 sinceNanos = nowNanos;
-                previousRunEnd = null;
+                FailureEntry failure = findFinalFailure(node);
+                if (failure == null) {
+                    register.deleteValue();
+                } else {
+                    deliveredEnd = Math.max(deliveredEnd, failure.stableFrontier());
+                }
             }
         }
-        if (!currentReplicas.equals(replicas)) {
-            registers.deleteValue(id.toName());
-            register = new DeliveryRegister(registers, id, query.getEntry());
-        }
         replicas = currentReplicas;
-        recordDelivery(loggedFrontier);
+        recordDelivery(deliveredEnd);
     }
 
     private boolean hasReachedFailure(String node, long loggedFrontier) {
+        FailureEntry failure = findFinalFailure(node);
+        return failure != null && failure.stableFrontier() <= loggedFrontier;
+    }
+
+    private @Nullable FailureEntry findFinalFailure(String node) {
         FailureEntry failure = query.getFailures().findReplicaFailure(id.stage(), id.partition(), node);
-        return failure != null && failure.isFrontierFinal() && failure.stableFrontier() <= loggedFrontier;
+        return failure != null && failure.isFrontierFinal() ? failure : null;
     }
 }

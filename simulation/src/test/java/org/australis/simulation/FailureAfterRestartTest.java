@@ -31,6 +31,23 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     @Test
+    void evictionOfAFailedPeerDuringTheCatchUpLeavesNoGap() {
+        createQuery(PAIRS);
+        sendSeconds(15);
+        SimulatedProcess process = script.world.getProcess(listReplicas().getFirst());
+        process.kill();
+        commitBurst();
+        script.world.runUntil(() -> listReplicas().size() == 3, 30 * SECOND);
+        String addedNode = listReplicas().getLast();
+        process.restart();
+        process.delayBackground(20 * SECOND);
+        script.world.runUntil(() -> !listReplicas().contains(addedNode), 20 * SECOND);
+        sendSeconds(40);
+
+        assertReplacementLeavesNoGap();
+    }
+
+    @Test
     @ExpectedToFail(value = "N542", withExceptions = AssertionError.class)
     void replacementAfterARebootContinuesAtTheEndOfTheRecord() {
         createQuery(PAIRS);

@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -10,6 +11,7 @@ import org.australis.catalog.metadata.TrimLimitEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replaces a query with an unbounded lookback whose new version cannot read all of the old one's input. */
 class UnboundedReplacementTest {
@@ -44,6 +46,35 @@ class UnboundedReplacementTest {
                 "SELECT COUNT(*) AS row_count FROM TABLE(SESSION(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY window_start, window_end"
             })
     void replacementResetsStateOverExpiredInputOnlyIfItGivesAStart(String select) {
+        ScriptedCluster script = startQueryOverExpiredInput(select);
+
+        assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select))
+                .hasMessageContaining("give a start after");
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:08Z') AS " + select);
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select);
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").start())
+                .isEqualTo(8 * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N560", withExceptions = AssertionError.class)
+    void replacementWithTheSameSqlKeepsStateOverExpiredInput() {
+        String select = "SELECT amount FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '6.5' SECOND))";
+        ScriptedCluster script = startQueryOverExpiredInput(select);
+        RecordReader reader = script.subscribe("q", 0);
+
+        assertThatCode(() -> script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select))
+                .doesNotThrowAnyException();
+        for (int second = 20; second < 30; second++) {
+            script.sendSecond(1, second);
+            script.world.runFor(SECOND);
+        }
+        script.waitUntilStable(reader, 30);
+        assertThat(reader.formatStableValues()).containsExactly("[0.0]", "[7.0]", "[14.0]", "[21.0]", "[28.0]");
+    }
+
+    /** Sends 20 seconds of input, and sets the trim limit to second 5. */
+    private static ScriptedCluster startQueryOverExpiredInput(String select) {
         ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
         script.createQuery("q", "replicas = 2", select);
         for (int second = 0; second < 20; second++) {
@@ -53,13 +84,7 @@ class UnboundedReplacementTest {
         Transaction transaction = Transaction.create();
         transaction.put(TrimLimitEntry.KIND, ScriptedCluster.READINGS, new TrimLimitEntry(5 * SECOND));
         script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
-
-        assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select))
-                .hasMessageContaining("give a start after");
-        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:08Z') AS " + select);
-        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select);
-        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").start())
-                .isEqualTo(8 * SECOND);
+        return script;
     }
 
     @Test

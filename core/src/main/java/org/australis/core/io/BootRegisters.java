@@ -21,7 +21,7 @@ public interface BootRegisters {
     /** Returns the last value that a process of this node has written, or null if it is deleted or lost. */
     byte @Nullable [] readValue(String name);
 
-    /** Replaces the value before it returns. {@code name} is a file name, and all of its values have the same length. */
+    /** Replaces the value before it returns. {@code name} is a file name, and its values have the same length until it is deleted. */
     void writeValue(String name, byte[] value);
 
     void deleteValue(String name);
