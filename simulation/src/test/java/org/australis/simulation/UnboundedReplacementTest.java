@@ -57,6 +57,16 @@ class UnboundedReplacementTest {
     }
 
     @Test
+    void replacementThatCancelsAScheduledVersionNeedsAStartOverExpiredInput() {
+        ScriptedCluster script = startQueryOverExpiredInput(THROTTLED_COUNTS);
+        script.cluster.executeSql(
+                "CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T01:00:00Z') AS " + THROTTLED_COUNTS);
+
+        assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + THROTTLED_COUNTS))
+                .hasMessageContaining("give a start after");
+    }
+
+    @Test
     @ExpectedToFail(value = "N560", withExceptions = AssertionError.class)
     void replacementWithTheSameSqlKeepsStateOverExpiredInput() {
         String select = "SELECT amount FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '6.5' SECOND))";

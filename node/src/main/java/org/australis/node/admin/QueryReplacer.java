@@ -104,7 +104,7 @@ final class QueryReplacer {
         return Futures.prefixError(
                 findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
                     requireNoGap(statement, draft, oldVersion, candidate, recordEnd);
-                    requireRetainedHistory(statement, draft, oldVersion, candidate);
+                    requireRetainedHistory(draft, oldVersion, candidate);
                     return putVersions(draft, oldVersion, candidate, recordEnd, hasContinuation);
                 }),
                 statement.position().toString());
@@ -162,7 +162,7 @@ final class QueryReplacer {
                         RecordReplicas.requireNoPendingOutput(failed, outputs, recordEnd);
                     }
                     requireNoGap(statement, draft, failed, extended, recordEnd);
-                    requireRetainedHistory(statement, draft, failed, extended);
+                    requireRetainedHistory(draft, version, extended);
                     long requestedBoundary = statement.options().start() instanceof StartOption.At
                             ? VersionPlanner.computeEarliestBoundary(draft.getSnapshot(), version, candidate)
                             : Timestamps.BEGINNING;
@@ -241,6 +241,10 @@ final class QueryReplacer {
         return new InputTimes().resolveStart(new StartOption.Earliest(), plan, draft);
     }
 
+    private static boolean hasRequestedStart(QueryEntry candidate) {
+        return candidate.span().inputFrom() != Timestamps.BEGINNING;
+    }
+
     private static boolean hasFailed(CatalogSnapshot snapshot, QueryEntry version) {
         return QueryFailures.read(snapshot, version).findQueryFailure() != null;
     }
@@ -279,14 +283,13 @@ final class QueryReplacer {
     }
 
     /** State that depends on trimmed input is reset only if the statement gives a start, or if {@code oldVersion} has lost it. */
-    private static void requireRetainedHistory(
-            Statement.CreateQuery statement, CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate) {
+    private static void requireRetainedHistory(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate) {
         FailureEntry failure =
                 QueryFailures.read(draft.getSnapshot(), oldVersion).findQueryFailure();
         if (candidate.start() > oldVersion.start()
                 && candidate.plan().hasStartDependentState()
                 && (failure == null || failure.cause() == FailureEntry.Cause.ERROR)
-                && !(statement.options().start() instanceof StartOption.At)) {
+                && !hasRequestedStart(candidate)) {
             throw new AustralisException(
                     AustralisException.Code.CONFLICT,
                     "the new SQL of query " + oldVersion.name()
@@ -343,6 +346,8 @@ final class QueryReplacer {
         QueryEntry predecessor = cancelsScheduledVersions
                 ? ScheduledVersions.cancelVersions(draft, oldVersion, candidate, fence)
                 : oldVersion;
+        // A cancellation brings back the start of an earlier version.
+        requireRetainedHistory(draft, predecessor, candidate);
         long knownEnd = predecessor.dropped() ? predecessor.computeRecordStart() : recordEnd;
         if (knownEnd != Timestamps.END) {
             return VersionPlanner.putVersions(draft, predecessor, candidate, knownEnd);
@@ -363,7 +368,7 @@ final class QueryReplacer {
         if (failure != null
                 && failure.cause() == FailureEntry.Cause.ERROR
                 && boundary > failedFrontier
-                && candidate.span().inputFrom() == Timestamps.BEGINNING) {
+                && !hasRequestedStart(candidate)) {
             throw new AustralisException(
                     AustralisException.Code.CONFLICT,
                     "query " + failures.query().name() + " has failed at " + Timestamps.format(failedFrontier)
