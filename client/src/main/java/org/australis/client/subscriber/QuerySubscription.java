@@ -496,14 +496,9 @@ public final class QuerySubscription {
         if (query != null && receiver != null && feed != null) {
             List<MissingInput> cause = receiver.findStallCause(
                     query.maxDelayNanos(), describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
-            // Output without an origin postpones a stall, but is no evidence that the output is current.
-            long overdueOriginNanos = endpoint.monotonicNanos() - query.maxDelayNanos() + POLL_PERIOD_NANOS;
-            boolean hasLiveOutputStopped = cause != null
-                    && cause.isEmpty()
-                    && Math.min(receiver.getNewestOriginNanos(), outputEndOriginNanos) < overdueOriginNanos
-                    && receiver.getNewestOriginNanos() != OriginTimeline.NO_ORIGIN;
             statusTracker.recordBacklog(
-                    receiver.isBehind(query.maxDelayNanos()) || hasLiveOutputStopped
+                    receiver.isBehind(query.maxDelayNanos())
+                                    || hasLiveOutputStopped(receiver, feed, query.maxDelayNanos())
                             ? describeOutput(query, MissingInput.Cause.BACKLOG, feed.getStableFrontier())
                             : null);
             if (cause != null && cause.isEmpty() && isOutputOverdue(receiver, query.maxDelayNanos())) {
@@ -515,6 +510,22 @@ public final class QuerySubscription {
                         cause, Math.max(connectNanos, receiver.getNewestOriginNanos()) + timeoutNanos);
             }
         }
+    }
+
+    /**
+     * Returns whether, by the next poll, no input of the last {@code maxDelayNanos} has extended the output. Output without an origin
+     * postpones a stall, but is no evidence that the output is current.
+     */
+    private boolean hasLiveOutputStopped(FeedReceiver live, Feed output, long maxDelayNanos) {
+        long timeoutNanos = maxDelayNanos - POLL_PERIOD_NANOS;
+        long overdueNanos = endpoint.monotonicNanos() - timeoutNanos;
+        if (live.getNewestOriginNanos() != OriginTimeline.NO_ORIGIN) {
+            return Math.min(live.getNewestOriginNanos(), outputEndOriginNanos) < overdueNanos;
+        }
+        // No output is due before the start of the query or subscription, and only the wall clock shows that it has
+        // passed.
+        return connectNanos < overdueNanos
+                && output.getStableFrontier() < endpoint.environment().clock().wallNanos() - timeoutNanos;
     }
 
     /** Returns whether live output has stopped for {@code maxDelayNanos} by the next poll, although no replica has reported a reason. */
