@@ -145,7 +145,7 @@ public final class Segment {
         return extendable ? new Segment(from, next.to, missing, payload, lineage) : null;
     }
 
-    Segment withMissing(List<MissingInput> newMissing) {
+    public Segment withMissing(List<MissingInput> newMissing) {
         return new Segment(from, to, newMissing, payload, lineage);
     }
 

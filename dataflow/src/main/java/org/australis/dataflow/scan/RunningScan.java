@@ -50,6 +50,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     private final DeployedQuery query;
     private final QueryPlan.StageInput step;
     private final ScanInput input;
+    private final AddedSiteLabeler labeler;
     private final FragmentProgram program;
     private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
     private final Fragment fragment;
@@ -82,6 +83,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
         this.partitions = partitions;
         this.query = query;
         this.input = input;
+        labeler = new AddedSiteLabeler(query, feed);
         step = new QueryPlan.StageInput(true, feed.scan());
         clock = endpoint.environment().clock();
         silenceTimeoutNanos =
@@ -116,6 +118,10 @@ final class RunningScan implements FeedProvider, FragmentOutput {
 
     ScanInput getInput() {
         return input;
+    }
+
+    AddedSiteLabeler getLabeler() {
+        return labeler;
     }
 
     long takeBusyNanos() {
@@ -208,7 +214,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
                             bucket.bucket().to(),
                             Batch.EMPTY,
                             bucket.bucket().missing());
-            broadcasters.get(output).publish(segment, originNanos, isRevision);
+            broadcasters.get(output).publish(labeler.labelSegment(segment), originNanos, isRevision);
         }
     }
 

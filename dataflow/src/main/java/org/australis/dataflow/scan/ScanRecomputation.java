@@ -170,7 +170,8 @@ final class ScanRecomputation implements FeedProvider.Transfer {
 
     private void sendSegment(Segment segment) {
         isStable &= segment.isStable();
-        session.send(new FeedMessage.Data(segment, OriginTimeline.NO_ORIGIN, true)::write);
+        session.send(
+                new FeedMessage.Data(scan.getLabeler().labelSegment(segment), OriginTimeline.NO_ORIGIN, true)::write);
     }
 
     private void requestNextStep() {

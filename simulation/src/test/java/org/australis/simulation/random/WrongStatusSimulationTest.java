@@ -6,20 +6,21 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.invariant.ViolationError;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Seeds of the soak that show open bugs in the status. */
+/** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
     @Test
-    @ExpectedToFail(value = "N444", withExceptions = AssertionError.class)
     void stateIsNotStableWhileASourceIsSilent() {
         verifySeed(7500895, Severity.FALSE_STABLE);
     }
 
-    @Test
-    @ExpectedToFail(value = "N445", withExceptions = AssertionError.class)
-    void versionNamesTheSiteOfEachOmittedRow() {
-        verifySeed(7500240, Severity.WRONG_STATUS);
+    @ParameterizedTest
+    @ValueSource(longs = {7500240, 7500869})
+    void versionNamesTheSiteOfEachOmittedRow(long seed) {
+        verifySeed(seed, Severity.WRONG_STATUS);
     }
 
     @Test

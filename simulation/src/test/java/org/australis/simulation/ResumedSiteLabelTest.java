@@ -1,0 +1,36 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import org.australis.simulation.invariant.Violation.Severity;
+import org.australis.simulation.invariant.ViolationError;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Topology;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A site is paused before its region is cut off, and resumed during the split. */
+class ResumedSiteLabelTest {
+    @Test
+    @ExpectedToFail(value = "N445", withExceptions = AssertionError.class)
+    void versionNamesAResumedSiteWhoseRowsItOmits() {
+        Simulation simulation =
+                new Simulation(1, new Topology(3, 2, 2), List.of(QuerySpec.of(QueryTemplate.ALL_EVENTS)));
+        long resumeTime = simulation.getEventTime() + 12 * SECOND;
+        simulation.getAdministrator().pauseSite(4, false, () -> simulation.getEventTime() >= resumeTime);
+        simulation.runFor(4 * SECOND);
+        simulation.getNetwork().isolate("r3");
+        simulation.runFor(16 * SECOND);
+
+        Throwable failure = catchThrowable(simulation::verify);
+
+        if (failure != null && ViolationError.findSeverity(failure) != Severity.WRONG_STATUS) {
+            throw new IllegalStateException("only WRONG_STATUS is an expected failure", failure);
+        }
+        assertThat(failure).isNull();
+    }
+}
