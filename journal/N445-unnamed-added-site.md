@@ -1,9 +1,11 @@
-# N445: Tentative output can omit rows of a site that it does not name
+# N445: Tentative output can omit rows of a site that it does not name as absent
 
 Status: open
 
-- **Found by** the soak, in 11 of 2,000 seeds, such as 7500240.
-- **Symptom.** A version omits a row, but does not name its site as absent. In 10 of the seeds its label has a region without sites. Seed 7501952 has no added site.
-- **Cause.** Not traced. A scan that does not know an added site can name only its region.
-- **Fix.** Not attempted.
-- **Test.** `WrongStatusSimulationTest`, expected to fail, runs `australis soak 7500240 1`.
+- **Found by** the soak, in 11 of 2,000 seeds. Ten had an added site, which is [N630](N630-unnamed-added-site.md). Seed 7501952 remains.
+- **Symptom.** A version omits the rows of a site that it names only as `uncommitted`. In 7501952 it also replaces a version that had those rows,
+  which the soak counts under safety. Stable output is right.
+- **Cause.** The site is paused and its region is cut off. Its partition moves to the majority, where `RESUME` succeeds. The former primary does not learn that,
+  and keeps logging empty spans for the pause. They never commit, but its scans count them as received input.
+- **Fix.** Not attempted. `ScanInput.isAbsent` could count an uncommitted span of a pause as absent. That would also name every paused site as absent whenever a commit is late.
+- **Test.** `ResumedSiteLabelTest`, expected to fail.
