@@ -5,8 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.australis.simulation.history.History;
-import org.australis.simulation.history.SubscriberHistory;
+import org.australis.core.time.Timestamps;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Reference;
@@ -23,10 +22,10 @@ final class SubsetOracle {
     private final Map<Row, Row> expectedRowsByGroup = new HashMap<>();
     private final Map<Row, Boolean> cachedAnswers = new HashMap<>();
 
-    SubsetOracle(History history, SubscriberHistory subscriber) {
-        reference = history.reference();
-        template = subscriber.getQuery().template();
-        expectedCounts = countRows(history.computeExpectedRows(subscriber));
+    SubsetOracle(Reference reference, QueryTemplate template, long queryStart) {
+        this.reference = reference;
+        this.template = template;
+        expectedCounts = countRows(reference.computeCompleteResult(template, queryStart));
         expectedCounts.keySet().forEach(row -> expectedRowsByGroup.put(row.getGroup(), row));
     }
 
@@ -55,8 +54,9 @@ final class SubsetOracle {
     private boolean canBeRowOfProperSubset(Row row) {
         return switch (template) {
             // The result time is that of the first match, which can be later in a subset.
+            // Over all input, it can therefore be before the query's start.
             case SEMI_JOIN ->
-                expectedCounts.keySet().stream()
+                reference.computeCompleteResult(template, Timestamps.BEGINNING).stream()
                         .anyMatch(expected -> expected.values().equals(row.values())
                                 && expected.time() < row.time()
                                 && row.time() <= expected.time() + template.getLookbackNanos());

@@ -35,7 +35,8 @@ final class TentativeRows implements Invariant {
     public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
             List<Version> versions = listVersions(subscriber);
-            SubsetOracle oracle = new SubsetOracle(history, subscriber);
+            SubsetOracle oracle =
+                    new SubsetOracle(history.reference(), subscriber.getQuery().template(), subscriber.getQueryStart());
             versions.stream()
                     .filter(version -> !(version.absentInput().isEmpty()
                             ? oracle.containsOnlyExpectedRows(version.rows())
