@@ -58,6 +58,20 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "N702", withExceptions = AssertionError.class)
+    void queryThatWasCreatedWhileAReplicaWasDownIsReplacedWithoutAGap() {
+        SimulatedProcess process =
+                script.world.getProcess(script.listNodeNames().getLast());
+        process.kill();
+        script.createQuery("q", "replicas = " + script.listNodeNames().size(), PAIRS);
+        sendBurst();
+        process.restart();
+        script.world.runUntil(() -> script.showQueries().getFirst().contains("failed"), 30 * SECOND);
+
+        assertReplacementLeavesNoGap();
+    }
+
+    @Test
     void replacementAfterARebootLeavesAGapOnlyIfItGivesAStart() {
         createQuery(PAIRS);
         sendSeconds(3);
@@ -75,6 +89,33 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void replacementKeepsTheRowsThatARunWithMoreMemoryDelivered(boolean isReboot) {
+        int deliveredEnd = failBeforeDeliveredEnd(isReboot);
+        script.cluster.executeSql(REPLACEMENT_WITH_START);
+
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
+                .isEqualTo((isReboot ? nextSecond : deliveredEnd) * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N701", withExceptions = AssertionError.class)
+    void replacementIsRefusedIfTheDeliveredRowsCannotBeRecomputed() {
+        failBeforeDeliveredEnd(false);
+
+        assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT)).hasMessageContaining("give a start");
+    }
+
+    @Test
+    void replacementIsRefusedIfAnEarlierVersionCannotBeContinued() {
+        failBeforeDeliveredEnd(true);
+        script.cluster.executeSql(REPLACEMENT_WITH_START);
+        sendSeconds(10);
+
+        assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT)).hasMessageContaining("give a start");
+        script.cluster.executeSql(REPLACEMENT_WITH_START);
+    }
+
+    /** Delivers a burst, and restarts the replicas without their files and with too little memory for it. Returns the delivered second. */
+    private int failBeforeDeliveredEnd(boolean isReboot) {
         script.listNodeNames().forEach(node -> setHeap(node, 16 * SMALL_HEAP_BYTES));
         script.world.runFor(10 * SECOND);
         RecordReader reader = createQuery(PAIRS);
@@ -88,10 +129,7 @@ class FailureAfterRestartTest extends FailingQueryFixture {
         listReplicas().forEach(this::eraseFragments);
         sendSeconds(10);
         assertThat(script.showQueries().getFirst()).contains("failed");
-        script.cluster.executeSql(REPLACEMENT_WITH_START);
-
-        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
-                .isEqualTo((isReboot ? nextSecond : deliveredEnd) * SECOND);
+        return deliveredEnd;
     }
 
     /** Applies {@code fault} to all nodes when the burst is committed, and no replica has read it. */

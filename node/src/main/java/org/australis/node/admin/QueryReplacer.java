@@ -156,6 +156,10 @@ final class QueryReplacer {
                 .thenApply(outputs -> {
                     long recordEnd = computeRecordEnd(QueryFailures.read(draft.getSnapshot(), failed), outputs);
                     if (recordEnd == Timestamps.END) {
+                        requireReachableBoundary(
+                                QueryFailures.read(draft.getSnapshot(), failed),
+                                candidate,
+                                failed.span().to());
                         return Optional.empty();
                     }
                     if (!(statement.options().start() instanceof StartOption.At)) {
@@ -372,7 +376,7 @@ final class QueryReplacer {
             throw new AustralisException(
                     AustralisException.Code.CONFLICT,
                     "query " + failures.query().name() + " has failed at " + Timestamps.format(failedFrontier)
-                            + ", but a replica that has since rebooted or moved may have delivered later rows, so the new SQL can begin only at "
+                            + ", but a replica that has since restarted or moved may have delivered later rows, so the new SQL can begin only at "
                             + Timestamps.format(boundary)
                             + "; resume the query with more memory first, or give a start to accept the gap");
         }
