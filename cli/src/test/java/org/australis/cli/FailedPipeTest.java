@@ -38,6 +38,24 @@ class FailedPipeTest extends SingleNodeFixture {
     }
 
     @Test
+    void aRunningAgentWaitsForTheAbsentSpoolOfAFurtherStream() throws Exception {
+        Path spool = directory.resolve("later-volume");
+        try (FileChannel producer = openPipe("later")) {
+            writeText(producer, formatTime(1) + ",1,10\n" + formatTime(3) + ",1,30\n");
+            try (CommandProcess agent = startAgent("later", "--columns=ts,id,n")) {
+                SpooledRowsTest.startFollowing("later", writeFile("1,2,11", "3,2,31"), "--spool=" + spool)
+                        .close();
+                Path detachedSpool = Files.move(spool, directory.resolve("later-detached"));
+                writeText(producer, formatTime(5) + ",2,51\n" + formatTime(9) + ",1,90\n");
+                assertThat(agent.waitForOutput("error|waiting for it").group()).isEqualTo("waiting for it");
+                Files.move(detachedSpool, spool);
+
+                assertThat(readRecordUntil("later", 8)).isEqualTo("1,11,10 2,12,11 1,11,30 2,12,31 2,12,51");
+            }
+        }
+    }
+
+    @Test
     void aBacklogWithoutAHeaderIsRejectedAndDoesNotFailTheNextRun() throws Exception {
         Path rejects = directory.resolve("headerless.jsonl");
         String[] options = {"--all-streams", "--marker=#end", "--rejects=" + rejects};

@@ -306,6 +306,24 @@ class RotationTest extends SingleNodeFixture {
         }
     }
 
+    @Test
+    void aFollowedFileMayBeginWithALogLineAndOnlyNullObjects() throws Exception {
+        createTable("continued", 1);
+        Path file = Files.writeString(directory.resolve("continued.jsonl"), """
+                [WARN] interference
+                {"ts": "2027-01-01T00:00:01Z", "id": 1, "candidate": null}
+                """);
+        try (CommandProcess agent =
+                startCommand("ingest", "continued", file, "--follow", "--on-error=skip", "--set=n=candidate.n")) {
+            agent.waitForOutput("rows read 1");
+            appendText(file, """
+                    {"ts": "2027-01-01T00:00:03Z", "id": 1, "candidate": {"n": 30}}
+                    {"ts": "2027-01-01T00:00:09Z", "id": 1, "candidate": null}
+                    """);
+            assertThat(readRecordUntil("continued", 8)).isEqualTo("1,11, 1,11,30");
+        }
+    }
+
     /** Like {@code gzip -c source > target; rm source}, which does not preserve the modification time. */
     private static void compressFile(Path source, Path target) throws Exception {
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(target))) {

@@ -41,6 +41,7 @@ final class SpoolRecovery implements AutoCloseable {
     record HeldRows(Batch rows, Batch repeatableRows, Batch supersededRows) {}
 
     private final IngestTarget target;
+    private final IngestOptions options;
     private final @Nullable String pipeId;
     private final @Nullable RunDirectory ownDirectory;
     private final SpoolRegistry registry;
@@ -83,6 +84,7 @@ final class SpoolRecovery implements AutoCloseable {
             IngestProgress progress,
             Consumer<String> messages) {
         this.target = target;
+        this.options = options;
         pipeId = options.findAnonymousPipeId();
         this.ownDirectory = ownDirectory;
         registry = new SpoolRegistry(
@@ -142,7 +144,7 @@ final class SpoolRecovery implements AutoCloseable {
                 hasWaited = true;
             }
         }
-        registry.requireSpools(streams);
+        waitForSpools(streams);
         resumedStreams.addAll(streams);
         for (RunDirectory directory : listUnopenedDirectories()) {
             if (streams.stream().anyMatch(directory::hasStream)) {
@@ -154,6 +156,28 @@ final class SpoolRecovery implements AutoCloseable {
         legacySpans.loadEnds();
         if (hasWaited) {
             target.forgetStatuses(streams);
+        }
+    }
+
+    /** Fails for a missing spool, unless that would lose rows that have left a pipe or a socket and are not spooled. */
+    private void waitForSpools(List<String> streams) throws InterruptedException {
+        boolean hasConsumedInput = options.spoolsOnlyCopy()
+                && (!resumedStreams.isEmpty()
+                        || (options.mode() == IngestOptions.Mode.UNREPEATABLE
+                                && options.streams().isEmpty()));
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+            try {
+                registry.requireSpools(streams);
+                return;
+            } catch (AustralisException exception) {
+                if (!hasConsumedInput) {
+                    throw exception;
+                }
+                if (isFirstAttempt) {
+                    messages.accept(exception.getMessage() + "; waiting for it");
+                }
+            }
+            Thread.sleep(IngestTarget.RETRY_DELAY);
         }
     }
 

@@ -13,9 +13,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
@@ -54,6 +56,15 @@ final class JsonLinesFormat implements RecordFormat {
         List<String> keys = listKeys(firstRecord);
         removeOtherSpellings(keys, referencedNames);
         keys.addAll(absentKeys);
+        for (String nullKey : listKeys(firstRecord, Objects::isNull)) {
+            String prefix = FieldNames.normalizeName(nullKey) + ".";
+            referencedNames.stream()
+                    .filter(name -> FieldNames.normalizeName(name).startsWith(prefix))
+                    .filter(name -> keys.stream()
+                            .map(FieldNames::normalizeName)
+                            .noneMatch(FieldNames.normalizeName(name)::equals))
+                    .forEach(keys::add);
+        }
         Map<String, String> fieldNames = new LinkedHashMap<>();
         Consumer<String> addField = name -> fieldNames.putIfAbsent(FieldNames.normalizeName(name), name);
         List<String> optionalNames = new ArrayList<>();
@@ -213,9 +224,17 @@ final class JsonLinesFormat implements RecordFormat {
 
     /** A malformed record yields the keys before the error. It is rejected when it is converted. */
     List<String> listKeys(String text) {
+        return listKeys(text, _ -> true);
+    }
+
+    private List<String> listKeys(String text, Predicate<@Nullable String> valueFilter) {
         List<String> keys = new ArrayList<>();
         try {
-            readObject(text, (key, _) -> keys.add(key));
+            readObject(text, (key, value) -> {
+                if (valueFilter.test(value)) {
+                    keys.add(key);
+                }
+            });
             return keys;
         } catch (AustralisException malformedRecord) {
             return keys;

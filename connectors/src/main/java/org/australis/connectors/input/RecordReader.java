@@ -75,6 +75,11 @@ final class RecordReader {
         }
     }
 
+    /** A pipe, a connection or a followed file may begin at any line of its producer's output. */
+    private boolean mayContinueInput() {
+        return input.framing() == Input.Framing.PIPE || input.framing() == Input.Framing.FOLLOWED_PIPE;
+    }
+
     private boolean isPipe() {
         return context.activity().isStoppable();
     }
@@ -89,12 +94,12 @@ final class RecordReader {
                 .flatMap(List::stream);
     }
 
-    /** A pipe may continue with any object of an earlier run's input, so the later objects also supply the keys of expressions. */
+    /** Live input may continue with any object of an earlier run's input, so the later objects also supply the keys of expressions. */
     private RecordConverter createFirstConverter(ConversionRules rules, RecordFormat format, LineReader lines) {
         try {
             return new RecordConverter(input, rules, format);
         } catch (AustralisException exception) {
-            if (!isPipe() || !(format instanceof JsonLinesFormat json)) {
+            if (!mayContinueInput() || !(format instanceof JsonLinesFormat json)) {
                 throw exception;
             }
             List<TextRecord> objects = lines.listBufferedLines();
@@ -129,7 +134,7 @@ final class RecordReader {
                 this::handleWriterEnd);
 
         lineReader = lines;
-        RecordFormat format = header.readFormat(lines, isPipe());
+        RecordFormat format = header.readFormat(lines, mayContinueInput());
         if (format == null) {
             return;
         }

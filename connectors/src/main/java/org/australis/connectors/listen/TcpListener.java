@@ -130,7 +130,7 @@ final class TcpListener implements SocketListener {
     /** An error that would fail a whole file ends only the connection, and counts as one bad row. */
     private void readConnection(Socket socket, Input connection, InputContext context) {
         try (socket) {
-            context.readText(connection, new ConnectionStream(socket.getInputStream()));
+            context.readText(connection.withFraming(Input.Framing.PIPE), new ConnectionStream(socket.getInputStream()));
         } catch (ProtocolException exception) {
             messages.accept("refused " + connection.name() + ": " + exception.getMessage());
         } catch (IOException | RuntimeException exception) {
