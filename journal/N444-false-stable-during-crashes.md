@@ -10,4 +10,4 @@ Status: fixed
 - **Cost.** A subscription that gets only old output for over `max_delay` is `correcting`. So is one whose start has passed on the wall clock, but not yet at its sources.
 - **Test.** `WrongStatusSimulationTest.stateIsNotStableWhileASourceIsSilent`, seed 7500895. The fix changes none of its frames.
 - **Not shown.** Seed 7501552 already passed before the fix. Two more seeds were reported among the 5,000 from 9430000, without their numbers.
-  The machine was saturated, so only the first 98 of those ran with the fix. None had a false `stable`.
+  The machine was saturated, so only the first 464 of those ran with the fix. None had a false `stable`.
