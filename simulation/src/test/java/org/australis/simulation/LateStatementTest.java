@@ -2,6 +2,7 @@ package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
@@ -9,6 +10,7 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,35 @@ class LateStatementTest extends FailingQueryFixture {
 
         script.cluster.executeSql(REPLACEMENT + " WHERE stream_id = 2");
         assertThat(readCompleteRecord()).hasSize(BURST_ROW_COUNT);
+    }
+
+    @Test
+    void startThatARefusalNamesContinuesAFailedBacklogWithoutAGap() {
+        script.createStream(READINGS, 2);
+        createQuery(PAIRS);
+        script.commitSegment(2, 0, 800);
+        outlastRetention();
+        script.commitSegment(
+                2,
+                800,
+                nextSecond,
+                IntStream.range(0, BURST_ROW_COUNT)
+                        .mapToObj(row -> new Reading(805, -1.0 - row))
+                        .toArray(Reading[]::new));
+        script.world.runFor(15 * SECOND);
+        assertThat(TrimLimitEntry.findLimit(script.cluster.getCatalog(), READINGS))
+                .isGreaterThan(805 * SECOND);
+        String statement = REPLACEMENT.replace(
+                READINGS, "TABLE(THROTTLE(TABLE readings PARTITION BY amount, DESCRIPTOR(ts), INTERVAL '1' SECOND))");
+
+        assertThatThrownBy(() -> script.cluster.executeSql(
+                        statement.replace("q AS", "q WITH (start = '1970-01-01 00:00:01') AS")))
+                .hasMessageContaining("needs input before the retained input");
+        String start = String.valueOf(catchThrowable(() -> script.cluster.executeSql(statement)))
+                .replaceFirst(".*give a start of at least (\\S+) .*", "$1");
+        script.world.runFor(60 * SECOND);
+        script.cluster.executeSql(statement.replace("q AS", "q WITH (start = '" + start + "') AS"));
+        assertThat(readCompleteRecord().size()).isEqualTo(nextSecond + BURST_ROW_COUNT);
     }
 
     @Test

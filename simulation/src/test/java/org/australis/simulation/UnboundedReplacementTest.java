@@ -49,7 +49,7 @@ class UnboundedReplacementTest {
         ScriptedCluster script = startQueryOverExpiredInput(select);
 
         assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select))
-                .hasMessageContaining("give a start after");
+                .hasMessageContaining("give a start of at least");
         script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:08Z') AS " + select);
         script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select);
         assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").start())
@@ -63,7 +63,7 @@ class UnboundedReplacementTest {
                 "CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T01:00:00Z') AS " + THROTTLED_COUNTS);
 
         assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + THROTTLED_COUNTS))
-                .hasMessageContaining("give a start after");
+                .hasMessageContaining("give a start of at least");
     }
 
     @Test

@@ -70,11 +70,10 @@ final class QueryCreator {
         return "created query " + name + " with start " + Timestamps.format(query.start());
     }
 
-    /** Plans the successor of {@code oldVersion}. Its start is the earliest that the input and the statement allow, and its span begins at the option boundary. */
+    /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the options start and boundary. */
     QueryEntry planReplacement(Statement.CreateQuery statement, QueryEntry oldVersion) {
         StartOption start = statement.options().start();
-        QueryEntry query = planQuery(
-                statement, start instanceof StartOption.At ? start : new StartOption.Earliest(), new InputTimes());
+        QueryEntry query = planQuery(statement, new StartOption.Earliest(), new InputTimes());
         return statement.position().locateErrors(() -> {
             VersionPlanner.requireCompatibleResult(oldVersion, query);
             if (!QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), oldVersion)

@@ -78,12 +78,9 @@ final class QueryReplacer {
             QueryEntry planned,
             long startAfterFailure,
             CatalogDraft draft) {
-        QueryEntry successor =
-                hasFailed(draft.getSnapshot(), latest) && !(statement.options().start() instanceof StartOption.At)
-                        ? planned.withStart(startAfterFailure)
-                        : planned;
+        QueryEntry successor = planned.withStart(resolveStart(statement, planned.plan(), startAfterFailure, draft));
         // The option boundary applies only to the latest version.
-        QueryEntry continuationCandidate = planned.withSpan(
+        QueryEntry continuationCandidate = successor.withSpan(
                 new VersionSpan("", planned.span().inputFrom(), Timestamps.BEGINNING, Timestamps.END, false));
         return planContinuations(statement, latest, continuationCandidate, startAfterFailure, draft)
                 .thenCompose(continuations -> replaceLatestVersion(
@@ -241,6 +238,17 @@ final class QueryReplacer {
                 : CompletableFuture.completedFuture(start);
     }
 
+    /** A requested start may precede the trim limit if its input is reserved, which holds from {@code earliestStart} on. */
+    private static long resolveStart(
+            Statement.CreateQuery statement, QueryPlan plan, long earliestStart, CatalogDraft draft) {
+        if (!(statement.options().start() instanceof StartOption.At option)) {
+            return earliestStart;
+        }
+        return option.timestamp() >= earliestStart
+                ? option.timestamp()
+                : statement.position().locateErrors(() -> new InputTimes().resolveStart(option, plan, draft));
+    }
+
     private static long resolveEarliestStart(CatalogDraft draft, QueryPlan plan) {
         return new InputTimes().resolveStart(new StartOption.Earliest(), plan, draft);
     }
@@ -298,8 +306,9 @@ final class QueryReplacer {
                     AustralisException.Code.CONFLICT,
                     "the new SQL of query " + oldVersion.name()
                             + " has a SESSION, CLUSTER, THROTTLE, LAG or ROWS that needs all input since "
-                            + Timestamps.format(oldVersion.start()) + ", of which some has expired; give a start after "
-                            + Timestamps.format(resolveEarliestStart(draft, candidate.plan()))
+                            + Timestamps.format(oldVersion.start())
+                            + ", of which some has expired; give a start of at least "
+                            + Timestamps.format(candidate.start())
                             + " to accept that these operators ignore the rows before it");
         }
     }
