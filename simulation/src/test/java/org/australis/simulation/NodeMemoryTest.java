@@ -76,6 +76,29 @@ class NodeMemoryTest {
     }
 
     @Test
+    void failedScansReleaseTheirState() {
+        List<RecordReader> readers = IntStream.range(0, 2)
+                .mapToObj(index -> script.createQuery(
+                        "q" + index,
+                        "regions = 'r2,r3'",
+                        "SELECT COUNT(DISTINCT LPAD(CAST(amount AS VARCHAR), 20000, 'x')) AS text_count"
+                                + TUMBLING_WINDOWS))
+                .toList();
+
+        fixture.sendLiveRows(0, 2, 1, false);
+        fixture.sendRows(2, 3, 600);
+        script.commitSegment(2, 2, 3);
+
+        for (int sample = 0; sample < 10; sample++) {
+            script.world.runFor(10 * MILLISECOND);
+
+            assertThat(fixture.estimateMaxHeapBytes()).isLessThan(QuotaFixture.HEAP_BYTES / 8);
+        }
+        fixture.sendLiveRows(3, 6, 1, false);
+        assertThat(readers).allSatisfy(reader -> assertThat(reader.getFailure()).contains("memory quota"));
+    }
+
+    @Test
     void idleTablesReleaseTheirCaches() {
         for (int stream = 3; stream < 6; stream++) {
             script.cluster.executeSql("CREATE TABLE t" + stream + " (ts TIMESTAMP(6), stream_id INT, amount DOUBLE);"

@@ -194,6 +194,12 @@ public final class Fragment {
         lanes.getStateWaiters().clear();
     }
 
+    /** Frees the lanes of a fragment that is closed after a failure, since no quota counts them any more. */
+    public void discardState() {
+        lanes.discardTentativeLane();
+        lanes.getStableLane().discardState();
+    }
+
     private final class UnionListener implements SUnion.Listener {
         @Override
         public void onFrontierChange() {
@@ -252,7 +258,7 @@ public final class Fragment {
         public void failFragment(AustralisException error) {
             close();
             output.onFailure(error);
-            lanes.getStableLane().discardState();
+            discardState();
         }
     }
 

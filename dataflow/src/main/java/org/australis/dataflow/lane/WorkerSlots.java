@@ -82,6 +82,13 @@ public final class WorkerSlots {
         grantSlots();
     }
 
+    /** Runs {@code work} on a worker once it has {@link #acquire acquired} a slot. */
+    <T> CompletableFuture<T> runInSlot(long order, Supplier<T> work) {
+        CompletableFuture<Slot> grant = new CompletableFuture<>();
+        acquire(order, grant::complete);
+        return grant.thenCompose(slot -> slot.runOnWorker(work));
+    }
+
     private void grantSlots() {
         while (freeCount > 0 && !waiters.isEmpty()) {
             freeCount--;

@@ -6,7 +6,7 @@ import java.util.function.LongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.io.Clock;
-import org.australis.core.io.Scheduler;
+import org.australis.core.io.Environment;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -23,7 +23,6 @@ import org.australis.dataflow.lane.FragmentOutput;
 import org.australis.dataflow.lane.FragmentProgram;
 import org.australis.dataflow.lane.Lane;
 import org.australis.dataflow.lane.StepResources;
-import org.australis.dataflow.lane.WorkMeter;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.LocalPartitions;
 import org.australis.protocol.feed.MissingInput;
@@ -43,8 +42,8 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     /** The consumers that fail over after the first may be this far behind it. */
     private static final long CONSUMER_SKEW_NANOS = 500 * Timestamps.MILLISECOND;
 
-    private final Scheduler scheduler;
-    private final WorkMeter meter;
+    private final Environment environment;
+    private final StepResources resources;
     private final RecomputationQueue recomputations;
     private final LocalPartitions partitions;
     private final DeployedQuery query;
@@ -77,8 +76,8 @@ final class RunningScan implements FeedProvider, FragmentOutput {
             long consumerFrontier,
             LongConsumer errorCounter) {
         this.errorCounter = errorCounter;
-        scheduler = endpoint.scheduler();
-        meter = resources.meter();
+        environment = endpoint.environment();
+        this.resources = resources;
         this.recomputations = recomputations;
         this.partitions = partitions;
         this.query = query;
@@ -191,8 +190,8 @@ final class RunningScan implements FeedProvider, FragmentOutput {
         }
         return new ScanRecomputation(
                 this,
-                scheduler,
-                meter,
+                environment,
+                resources,
                 recomputations,
                 session,
                 query.compile(step, program.identity(), program.start()),
@@ -264,6 +263,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
                     query.getEntry().name() + ", scan of " + input.getKey().partition(), error);
             failed = true;
             fragment.close();
+            fragment.discardState();
             broadcasters.forEach(broadcaster -> broadcaster.announceFailure(reason));
         } else {
             LOG.debug("Restarting a scan of query {}: {}", query.getEntry().name(), error.getMessage());

@@ -1,10 +1,9 @@
 package org.australis.dataflow.scan;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
+import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
-import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.FeedProvider;
@@ -12,10 +11,10 @@ import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
-import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.lane.FragmentInput;
 import org.australis.dataflow.lane.FragmentProgram;
 import org.australis.dataflow.lane.Lane;
+import org.australis.dataflow.lane.StepResources;
 import org.australis.dataflow.lane.WorkMeter;
 import org.australis.transport.session.Session;
 
@@ -23,8 +22,8 @@ import org.australis.transport.session.Session;
 final class ScanRecomputation implements FeedProvider.Transfer {
 
     private final RunningScan scan;
-    private final Scheduler scheduler;
-    private final WorkMeter meter;
+    private final Environment environment;
+    private final StepResources resources;
     private final RecomputationQueue queue;
     private final Session session;
     private final FragmentProgram program;
@@ -43,16 +42,16 @@ final class ScanRecomputation implements FeedProvider.Transfer {
      */
     ScanRecomputation(
             RunningScan scan,
-            Scheduler scheduler,
-            WorkMeter meter,
+            Environment environment,
+            StepResources resources,
             RecomputationQueue queue,
             Session session,
             FragmentProgram program,
             int output,
             Span span) {
         this.scan = scan;
-        this.scheduler = scheduler;
-        this.meter = meter;
+        this.environment = environment;
+        this.resources = resources;
         this.queue = queue;
         this.session = session;
         this.program = program;
@@ -134,11 +133,9 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         long stableFrontier = getInput().getUnion().getStableFrontier();
         boolean isStableStep = isStable && lane.getCursor() < stableFrontier;
         Lane.Step step = lane.prepareStep(input, stepLimit, stableFrontier);
-        meter.recordStep(step.describeWork(true, WorkMeter.Purpose.RECOMPUTATION));
+        resources.meter().recordStep(step.describeWork(true, WorkMeter.Purpose.RECOMPUTATION));
         Futures.addCallbacks(
-                scheduler.offloadInBackground(() -> Optional.ofNullable(step.computeOutput(true))
-                        .map(EncodedBucket::segments)
-                        .orElse(List.of())),
+                resources.computeInBackground(environment, step),
                 segments -> {
                     long previousErrorCount = lane.getErrorCount();
                     step.advanceLane();

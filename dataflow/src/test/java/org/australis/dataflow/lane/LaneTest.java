@@ -6,15 +6,18 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
+import org.australis.core.io.Environment;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.InputProgress;
+import org.australis.dataflow.feed.Segment;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
@@ -22,6 +25,7 @@ import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
 import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
 /** A lane labels output as stable only if all input that can affect it was complete and committed when it was read. */
@@ -82,6 +86,29 @@ class LaneTest {
 
         assertThat(runStep(new TickInput(true), 100 * SECOND, 0).to()).isEqualTo(100 * SECOND);
         assertThat(runStep(new TickInput(false), 200 * SECOND, 0).to()).isEqualTo(101 * SECOND);
+    }
+
+    @Test
+    void onlyALargeBackgroundStepWaitsForTheLargeOutputSlot() {
+        SimulatedWorld world = new SimulatedWorld(1);
+        Environment environment = world.addProcess("node", "r01").start();
+        StepResources resources = new StepResources(environment.scheduler(), environment.capacities());
+        List<WorkerSlots.Slot> heldSlots = new ArrayList<>();
+        resources.largeOutputSlots().acquire(0, heldSlots::add);
+
+        CompletableFuture<List<Segment>> largeOutput = resources.computeInBackground(
+                environment, lane.prepareStep(new TickInput(false), 5000 * SECOND, 5000 * SECOND));
+        CompletableFuture<List<Segment>> smallOutput = resources.computeInBackground(
+                environment, createLane().prepareStep(new TickInput(false), SECOND, SECOND));
+        world.runFor(SECOND);
+
+        assertThat(smallOutput).isCompleted();
+        assertThat(largeOutput).isNotDone();
+
+        heldSlots.getFirst().release();
+        world.runFor(SECOND);
+
+        assertThat(largeOutput.resultNow()).singleElement().matches(Segment::isStable);
     }
 
     private Bucket runStep(FragmentInput input, long limit, long stableFrontier) {

@@ -108,6 +108,22 @@ final class AggregationTable implements BucketState {
         }
     }
 
+    /** The snapshot omits distinct text, which is forked instead. Its groups get the same ids in both tables. */
+    @Override
+    public void copyFrom(BucketState source) {
+        AggregationTable table = (AggregationTable) source;
+        groups.shareText(table.groups);
+        Accumulator[] exportedAccumulators = table.accumulators.clone();
+        table.accumulateDeferredRows();
+        for (int index = 0; index < accumulators.length; index++) {
+            if (table.accumulators[index] instanceof DistinctAccumulator distinctValues && distinctValues.holdsText()) {
+                exportedAccumulators[index] = accumulators[index];
+                accumulators[index] = distinctValues.createFork();
+            }
+        }
+        importState(table.buildStates(0, 0, exportedAccumulators));
+    }
+
     @Override
     public void importState(Batch state) {
         RowSelection.forEachBlock(state.rowCount(), selection -> updateGroups(state, selection, true));
@@ -120,8 +136,12 @@ final class AggregationTable implements BucketState {
 
     Batch buildStates(long paneStart, long resultTime) {
         accumulateDeferredRows();
+        return buildStates(paneStart, resultTime, accumulators);
+    }
+
+    private Batch buildStates(long paneStart, long resultTime, Accumulator[] exportedAccumulators) {
         List<Column> columns = buildKeyColumns(paneStart);
-        for (Accumulator accumulator : accumulators) {
+        for (Accumulator accumulator : exportedAccumulators) {
             columns.addAll(accumulator.exportStates(groups.size()));
         }
         return buildBatch(resultTime, columns);

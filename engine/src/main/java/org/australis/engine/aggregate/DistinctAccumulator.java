@@ -1,6 +1,7 @@
 package org.australis.engine.aggregate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.australis.core.batch.Batch;
@@ -19,6 +20,9 @@ import org.australis.engine.state.ScratchArrays;
  * integers, 8 bytes for doubles, and length-prefixed byte strings.
  */
 final class DistinctAccumulator implements Accumulator {
+    /** Bounds the text that {@link #mergeStates} decodes at once, apart from one value. */
+    private static final int MAX_DECODED_BYTES = 64 << 10;
+
     private final PhysicalType type;
     private final KeyTable hashedPairs;
     private long[] bitmaps = {};
@@ -29,6 +33,18 @@ final class DistinctAccumulator implements Accumulator {
     DistinctAccumulator(PhysicalType type) {
         this.type = type;
         this.hashedPairs = new KeyTable(List.of(PhysicalType.INT, type), 0);
+    }
+
+    boolean holdsText() {
+        return type == PhysicalType.BYTES;
+    }
+
+    /** Returns an independent accumulator that shares the text until it inserts a value. */
+    DistinctAccumulator createFork() {
+        DistinctAccumulator fork = new DistinctAccumulator(type);
+        fork.hashedPairs.copyFrom(hashedPairs);
+        fork.bitmaps = bitmaps.clone();
+        return fork;
     }
 
     Pairs listPairs() {
@@ -56,9 +72,9 @@ final class DistinctAccumulator implements Accumulator {
             counts[group] = Long.bitCount(bitmaps[group]);
         }
         int[] groups = ((Column.Ints) hashedPairs.buildColumn(0)).values();
-        Column values = hashedPairs.buildColumn(1);
+        int[] valueRows = hashedPairs.createColumnView(1).rows();
         for (int pair = 0; pair < hashedPairs.size(); pair++) {
-            counts[groups[pair]] += values.isNull(pair) ? 0 : 1;
+            counts[groups[pair]] += valueRows[pair] < 0 ? 0 : 1;
         }
         return counts;
     }
@@ -93,12 +109,22 @@ final class DistinctAccumulator implements Accumulator {
             while (reader.remaining() > 0) {
                 pairGroups.add(input.groups()[index]);
                 readValue(reader, values);
+                if (values.getDataBytes() >= MAX_DECODED_BYTES) {
+                    drainPairs(pairGroups, values);
+                }
             }
         }
+        drainPairs(pairGroups, values);
+    }
+
+    /** Adds the pairs, and clears {@code pairGroups} and {@code values}. */
+    private void drainPairs(IntArrayList pairGroups, ColumnBuilder values) {
         RowSelection.forEachBlock(values.size(), block -> {
             int[] groups = Arrays.copyOfRange(pairGroups.elements(), block.rows()[0], block.rows()[0] + block.count());
             addPairs(new GroupedRows(block.rows(), groups, block.count()), values.build());
         });
+        pairGroups.clear();
+        values.clear();
     }
 
     @Override
@@ -106,27 +132,38 @@ final class DistinctAccumulator implements Accumulator {
         if (type == PhysicalType.INT && hashedPairs.size() == 0) {
             return List.of(exportBitmaps(groupCount));
         }
+        if (type == PhysicalType.BYTES) {
+            return List.of(exportText(groupCount));
+        }
         Pairs pairs = listPairs();
-        int[] groups = pairs.groups();
-        Column values = pairs.values();
+        int[] rows = new int[pairs.groups().length];
+        Arrays.setAll(rows, pair -> pairs.values().isNull(pair) ? -1 : pair);
+        return List.of(encodePairs(
+                groupCount,
+                pairs.groups(),
+                new KeyTable.ColumnView(pairs.values(), rows),
+                new WireWriter(2 * rows.length)));
+    }
+
+    private static Column encodePairs(int groupCount, int[] groups, KeyTable.ColumnView view, WireWriter writer) {
         // One linked list of pairs per group. A link is a pair's index plus one, or 0.
         int[] firstLinks = new int[groupCount];
         int[] nextLinks = new int[groups.length];
         for (int pair = 0; pair < groups.length; pair++) {
-            if (!values.isNull(pair)) {
+            if (view.rows()[pair] >= 0) {
                 nextLinks[pair] = firstLinks[groups[pair]];
                 firstLinks[groups[pair]] = pair + 1;
             }
         }
-        WireWriter writer = new WireWriter(2 * groups.length);
         int[] offsets = new int[groupCount + 1];
         for (int group = 0; group < groupCount; group++) {
             for (int link = firstLinks[group]; link != 0; link = nextLinks[link - 1]) {
-                writeValue(writer, values, link - 1);
+                writeValue(writer, view.values(), view.rows()[link - 1]);
             }
             offsets[group + 1] = writer.size();
         }
-        return List.of(new Column.Bytes(offsets, writer.toByteArray(), null));
+        return new Column.Bytes(
+                offsets, writer.size() == writer.array().length ? writer.array() : writer.toByteArray(), null);
     }
 
     @Override
@@ -172,6 +209,21 @@ final class DistinctAccumulator implements Accumulator {
         return new Column.Bytes(offsets, data, null);
     }
 
+    /** Writes the text from the dictionary to an array of the exact size, which is its only copy. */
+    private Column exportText(int groupCount) {
+        KeyTable.ColumnView view = hashedPairs.createColumnView(1);
+        long byteCount = 0;
+        for (int row : view.rows()) {
+            if (row >= 0) {
+                int length = ((Column.Bytes) view.values()).getLength(row);
+                int prefixBytes = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length | 1), 7);
+                byteCount += prefixBytes + length;
+            }
+        }
+        int[] groups = ((Column.Ints) hashedPairs.buildColumn(0)).values();
+        return encodePairs(groupCount, groups, view, new WireWriter(Math.toIntExact(byteCount)));
+    }
+
     private void addPairs(GroupedRows input, Column values) {
         try (ScratchArrays scratch = new ScratchArrays(input.count(), false)) {
             GroupedRows others = values instanceof Column.Ints ints ? addToBitmaps(input, ints, scratch) : input;
@@ -183,7 +235,10 @@ final class DistinctAccumulator implements Accumulator {
 
     private void addHashedPairs(GroupedRows input, Column values) {
         try (ScratchArrays scratch = new ScratchArrays(input.count(), false)) {
-            Column[] columns = {new Column.Ints(input.groups(), null), scratch.gatherColumn(values, input.rows())};
+            boolean isPrefix = input.rows()[input.count() - 1] == input.count() - 1;
+            Column[] columns = {
+                new Column.Ints(input.groups(), null), isPrefix ? values : scratch.gatherColumn(values, input.rows())
+            };
             hashedPairs.assignIds(
                     new Batch(input.count(), Batch.EMPTY.times(), columns),
                     List.of(0, 1),
@@ -237,8 +292,8 @@ final class DistinctAccumulator implements Accumulator {
             case LONG -> values.appendLong(reader.readSignedVarLong());
             case DOUBLE -> values.appendDouble(reader.readDouble());
             case BYTES -> {
-                byte[] bytes = reader.readBytes();
-                values.appendBytes(bytes, 0, bytes.length);
+                ByteBuffer bytes = reader.readView(reader.readVarLong());
+                values.appendBytes(bytes.array(), bytes.arrayOffset(), bytes.remaining());
             }
         }
     }

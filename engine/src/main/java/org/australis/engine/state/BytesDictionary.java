@@ -7,6 +7,8 @@ import org.australis.core.batch.RowHash;
 
 /** Assigns dense ids, from 0, to byte strings. The strings are stored in one array. */
 final class BytesDictionary {
+    private static final int MAX_DOUBLED_BYTES = 1 << 20;
+
     private byte[] data = new byte[32];
     private int[] offsets;
     private int[] hashes;
@@ -14,12 +16,26 @@ final class BytesDictionary {
     private int[] slots;
 
     private int size;
+    /** Whether {@link #data} belongs to the dictionary from which this one was forked. Only that one may append to it. */
+    private boolean isDataShared;
 
     /** Creates a dictionary with room for {@code capacity} strings, a power of two. */
     BytesDictionary(int capacity) {
         offsets = new int[capacity + 1];
         hashes = new int[capacity];
         slots = new int[2 * capacity];
+    }
+
+    /** Returns an independent dictionary that copies the strings only when it inserts one. */
+    BytesDictionary createFork() {
+        BytesDictionary fork = new BytesDictionary(0);
+        fork.data = data;
+        fork.isDataShared = true;
+        fork.offsets = offsets.clone();
+        fork.hashes = hashes.clone();
+        fork.slots = slots.clone();
+        fork.size = size;
+        return fork;
     }
 
     /**
@@ -46,8 +62,9 @@ final class BytesDictionary {
         int slot = findSlot(hash, column.data(), from, from + length);
         if (slots[slot] == 0) {
             int end = Math.addExact(offsets[size], length);
-            if (end > data.length) {
-                data = Arrays.copyOf(data, Math.max(end, data.length * 2));
+            if (end > data.length || isDataShared) {
+                data = Arrays.copyOf(data, computeDataCapacity(end));
+                isDataShared = false;
             }
             System.arraycopy(column.data(), from, data, offsets[size], length);
             hashes[size] = hash;
@@ -55,6 +72,27 @@ final class BytesDictionary {
             slots[slot] = size;
         }
         return slots[slot] - 1;
+    }
+
+    /**
+     * The capacity is independent of the insertion order, so a fork or a restored checkpoint has the size of its original. A large
+     * array grows by an eighth, since it is allocated before the memory quota is checked.
+     */
+    private int computeDataCapacity(int requiredBytes) {
+        int capacity = data.length;
+        while (capacity < requiredBytes) {
+            capacity = Math.addExact(capacity, capacity < MAX_DOUBLED_BYTES ? capacity : capacity / 8);
+        }
+        return capacity;
+    }
+
+    /** Returns the strings, indexed by id, without copying them. */
+    Column.Bytes getValues() {
+        return new Column.Bytes(offsets, data, null);
+    }
+
+    int getDataBytes() {
+        return offsets[size];
     }
 
     void appendValue(int id, ColumnBuilder target) {

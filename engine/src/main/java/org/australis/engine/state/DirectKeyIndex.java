@@ -19,6 +19,11 @@ final class DirectKeyIndex {
         this.keys = keys;
     }
 
+    void copyFrom(DirectKeyIndex source) {
+        slots = source.slots.clone();
+        keyBits = source.keyBits;
+    }
+
     /** Assigns the ids, or frees the slots and returns false if the keys so far are too sparse for them. */
     boolean tryAssignIds(Column.Ints column, RowSelection selection, int[] ids) {
         keyBits |= column.nulls() == null ? 0 : -1;

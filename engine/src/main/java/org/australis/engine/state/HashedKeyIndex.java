@@ -21,6 +21,10 @@ final class HashedKeyIndex {
         this.keys = keys;
     }
 
+    void copyFrom(HashedKeyIndex source) {
+        slots = source.slots.clone();
+    }
+
     void assignIds(KeyCodec[] codecs, Column[] columns, RowSelection selection, int[] ids) {
         if (slots.length == 0) {
             buildSlots();

@@ -16,7 +16,7 @@ final class KeyCodec {
 
     private final PhysicalType type;
     private final int offset;
-    private final @Nullable BytesDictionary dictionary;
+    private @Nullable BytesDictionary dictionary;
     private boolean hasNulls;
 
     /** Creates a codec for the words that start at {@code offset} within each key. */
@@ -24,6 +24,11 @@ final class KeyCodec {
         this.type = type;
         this.offset = offset;
         this.dictionary = type == PhysicalType.BYTES ? new BytesDictionary(capacity) : null;
+    }
+
+    void copyFrom(KeyCodec source) {
+        hasNulls = source.hasNulls;
+        dictionary = source.dictionary == null ? null : source.dictionary.createFork();
     }
 
     boolean hasNulls() {
@@ -82,6 +87,9 @@ final class KeyCodec {
             return new Column.Longs(values, null);
         }
         ColumnBuilder builder = new ColumnBuilder(type, keyCount);
+        if (dictionary != null) {
+            builder.reserveData(dictionary.getDataBytes());
+        }
         int nullOffset = offset + getWordCount() - 1;
         for (int key = 0; key < keyCount; key++) {
             long word = words[key * width + offset];
@@ -98,6 +106,21 @@ final class KeyCodec {
             }
         }
         return builder.build();
+    }
+
+    /** As {@link #decodeColumn}, but a BYTES column shares the arrays of the dictionary. */
+    KeyTable.ColumnView createView(long[] words, int width, int keyCount) {
+        int[] rows = new int[keyCount];
+        for (int key = 0; key < keyCount; key++) {
+            long lastWord = words[key * width + offset + getWordCount() - 1];
+            if (lastWord == NULL_WORD) {
+                rows[key] = -1;
+            } else {
+                rows[key] = dictionary == null ? key : (int) lastWord;
+            }
+        }
+        return new KeyTable.ColumnView(
+                dictionary == null ? decodeColumn(words, width, keyCount) : dictionary.getValues(), rows);
     }
 
     long estimateBytes() {

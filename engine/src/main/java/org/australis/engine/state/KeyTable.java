@@ -22,6 +22,9 @@ public final class KeyTable {
     private final HashedKeyIndex hashedIndex;
     private final DirectKeyIndex directIndex;
 
+    /** One key column. The key of {@code id} has row {@code rows[id]} of {@code values}, or NULL if that index is -1. */
+    public record ColumnView(Column values, int[] rows) {}
+
     public KeyTable(List<PhysicalType> types, int expectedKeyCount) {
         codecs = new KeyCodec[types.size()];
         int capacity = Integer.highestOneBit(Math.max(MIN_CAPACITY, expectedKeyCount) * 2 - 1);
@@ -39,6 +42,23 @@ public final class KeyTable {
         return columns.stream()
                 .map(column -> schema.getType(column).physicalType())
                 .toList();
+    }
+
+    /** Makes this empty table share the text of {@code source}, which has the same types. It inserts no key. */
+    public void shareText(KeyTable source) {
+        for (int index = 0; index < codecs.length; index++) {
+            codecs[index].copyFrom(source.codecs[index]);
+        }
+    }
+
+    /** Copies the keys of {@code source}, which has the same types, into this empty table. They keep their ids. */
+    public void copyFrom(KeyTable source) {
+        shareText(source);
+        keys.words = source.keys.words.clone();
+        keys.capacity = source.keys.capacity;
+        keys.size = source.keys.size;
+        hashedIndex.copyFrom(source.hashedIndex);
+        directIndex.copyFrom(source.directIndex);
     }
 
     public int size() {
@@ -75,6 +95,11 @@ public final class KeyTable {
     /** Returns one key column, indexed by id. Zero is 0.0 and NaN is the canonical NaN. */
     public Column buildColumn(int keyIndex) {
         return codecs[keyIndex].decodeColumn(keys.words, keys.width, keys.size);
+    }
+
+    /** As {@link #buildColumn}, but it copies no text. */
+    public ColumnView createColumnView(int keyIndex) {
+        return codecs[keyIndex].createView(keys.words, keys.width, keys.size);
     }
 
     public long estimateBytes() {

@@ -91,8 +91,11 @@ public final class TimeBuckets<S extends BucketState> {
 
     /** Copies the buckets of {@code source} into this empty instance. */
     public void copyFrom(TimeBuckets<S> source) {
-        source.buckets.forEach(
-                (start, state) -> updateBucket(start, copy -> copy.importState(source.exportBucket(state))));
+        source.buckets.forEach((start, state) -> {
+            source.totalBytes -= state.estimateBytes();
+            updateBucket(start, copy -> copy.copyFrom(state));
+            source.totalBytes += state.estimateBytes();
+        });
     }
 
     public void writeState(WireWriter writer) {
