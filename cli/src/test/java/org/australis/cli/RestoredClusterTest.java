@@ -141,6 +141,24 @@ class RestoredClusterTest extends RestoreFixture {
                 .doesNotContain("lacks");
     }
 
+    /** The agent is killed before it stores its first acknowledged boundary. */
+    @Test
+    void theGapBeforeTheFirstSpooledRowIsKnownAsEmpty() throws Exception {
+        createTable("begun", 1);
+        Path file = Files.writeString(directory.resolve("begun.csv"), formatRows("3,1,30") + formatMarker(5));
+        restartNode(this::saveCopy);
+        try (CommandProcess _ = startCommand("ingest", "begun", file, "--follow", "--marker=#end")) {
+            readRecordUntil("begun", 5);
+        }
+        restartNode(this::restoreCopy);
+
+        assertThat(runCommand("ingest", "begun", file, "--marker=#end", "--resume", "--close")
+                        .assertSuccess()
+                        .errors())
+                .doesNotContain("lacks");
+        assertThat(readRecord("begun")).isEqualTo("1,11,30");
+    }
+
     /** The restarts give the source a later term than the restored cluster will have. */
     @Test
     void runningSourcesAreAcknowledgedAgainAndTheAgentNamesTheHole() throws Exception {

@@ -32,14 +32,17 @@ final class AcknowledgedBoundary {
         this.file = file;
     }
 
-    /** Adds the empty spans of segments that are about to be sent without a spool. The input has no row before {@code inputStart}. */
-    void addIntents(List<SegmentCutter.Segment> segments, long inputStart) {
+    /** Adds the empty spans of segments that are about to be sent, and returns whether there are any. The input has no row before {@code inputStart}. */
+    boolean addIntents(List<SegmentCutter.Segment> segments, long inputStart) {
+        boolean hasEmptySpan = false;
         for (SegmentCutter.Segment segment : segments) {
             List<Span> emptySpans = listEmptySpans(segment, inputStart);
             if (!emptySpans.isEmpty()) {
                 file.addIntent(segment.streams(), new StreamHistory(Timestamps.BEGINNING, emptySpans));
+                hasEmptySpan = true;
             }
         }
+        return hasEmptySpan;
     }
 
     /** Stores that rows of {@code streams} before {@code to} are about to be sent, so that no later run declares their span empty. */

@@ -317,14 +317,18 @@ final class StreamPump {
 
     /**
      * Without a spool, only the boundary file tells a later run that a span has rows. It must not pass unacknowledged
-     * recovered rows, which that run would then omit.
+     * recovered rows, which that run would then omit. A spool keeps its boundary but no empty span, so those are stored before the first rows.
      */
     private void storeIntents(List<SegmentCutter.Segment> segments, Batch rows, long boundary) {
-        if (hasSpool || acknowledged.getStoredBoundary() < intake.getRecoveredRowsEnd()) {
+        if (acknowledged.getStoredBoundary() < intake.getRecoveredRowsEnd()) {
             return;
         }
-        acknowledged.addIntents(segments, findEmptyEnd());
-        if (!rows.isEmpty() && boundary > intendedBoundary) {
+        boolean hasEmptySpan = acknowledged.addIntents(segments, findEmptyEnd());
+        if (hasSpool) {
+            if (hasEmptySpan && !rows.isEmpty()) {
+                acknowledged.storeBoundary();
+            }
+        } else if (!rows.isEmpty() && boundary > intendedBoundary) {
             intendedBoundary = boundary;
             acknowledged.storeIntents(
                     cutter.listCursors().stream()
