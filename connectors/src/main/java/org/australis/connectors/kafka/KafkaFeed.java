@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
@@ -25,6 +28,7 @@ import org.australis.connectors.input.MessageConverter;
 import org.australis.connectors.input.Rejection;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,9 @@ final class KafkaFeed implements RowFeed {
     private static final long COMMIT_INTERVAL_NANOS = Timestamps.SECOND;
     private static final long TOPIC_CHECK_INTERVAL_NANOS = 5 * Timestamps.SECOND;
 
+    /** The clock's {@code boundary} holds from {@code offsets} on. They are empty during and after an outage. */
+    private record ClockProbe(long boundary, Map<TopicPartition, Long> offsets) {}
+
     private final KafkaInput input;
     private final boolean keepsIncompleteBlock;
     private final IntFunction<MessageConverter> converters;
@@ -49,6 +56,9 @@ final class KafkaFeed implements RowFeed {
     private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
     private final Deque<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
     private final TopicProbe probe;
+    /** An admin client has one request in flight per broker, so the waits behind those of {@link #probe} would count as outages. */
+    private final TopicProbe clockTopicProbe;
+
     private final OutageTracker outages;
     /** The boundary of the partitions that are assigned. */
     private long assignedBoundary = Timestamps.BEGINNING;
@@ -60,7 +70,7 @@ final class KafkaFeed implements RowFeed {
     private Uuid topicId = Uuid.ZERO_UUID;
 
     private boolean needsCommit;
-    private boolean hasUncommittedProbe;
+    private @Nullable CompletableFuture<ClockProbe> clockProbe;
     private boolean hasAcknowledgement;
     private long requestNanos = System.nanoTime();
 
@@ -83,6 +93,7 @@ final class KafkaFeed implements RowFeed {
         this.filters = filters;
         consumer = new TopicConsumer(input);
         probe = new TopicProbe(input);
+        clockTopicProbe = input.boundaries().maxLag() == null ? probe : probe.openSeparateClient();
         outages = new OutageTracker(
                 Objects.requireNonNullElse(input.boundaries().maxLag(), Duration.ZERO)
                         .toNanos(),
@@ -100,11 +111,6 @@ final class KafkaFeed implements RowFeed {
                 return Batch.EMPTY;
             }
             needsCommit = false;
-            if (hasUncommittedProbe) {
-                // The interval starts here, so that a long round trip leaves time to take the pending chunks.
-                clockNanos = System.nanoTime();
-                hasUncommittedProbe = false;
-            }
         }
         if (readers.isEmpty()) {
             int partitionCount = consumer.fetchPartitionCount();
@@ -204,6 +210,7 @@ final class KafkaFeed implements RowFeed {
 
     @Override
     public void close() {
+        clockTopicProbe.close();
         probe.close();
         consumer.close();
     }
@@ -276,19 +283,7 @@ final class KafkaFeed implements RowFeed {
             reader.submitRecords(records.records(partition));
             reader.submitPosition(consumer.findPosition(partition));
         });
-        if (input.boundaries().maxLag() != null && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
-            long clockBoundary = input.boundaries().computeClockBoundary();
-            Map<TopicPartition, Long> offsets = probeHighWatermarks();
-            boolean isAvailable = !offsets.isEmpty()
-                    && probe.canReplicateRecords(() -> outages.recordRequest(true, System.nanoTime()));
-            outages.recordRequest(isAvailable, System.nanoTime());
-            if (isAvailable && outages.recordAnswer(System.nanoTime())) {
-                offsets.forEach((partition, offset) -> needsCommit |=
-                        Objects.requireNonNull(readers.get(partition)).offerClockBoundary(offset, clockBoundary));
-            }
-            hasUncommittedProbe = needsCommit;
-            clockNanos = System.nanoTime();
-        }
+        followClock();
         if (!input.exitsAtEnd() && System.nanoTime() - topicCheckNanos >= TOPIC_CHECK_INTERVAL_NANOS) {
             checkTopic();
             boundaryAtTopicCheck = boundary;
@@ -296,12 +291,42 @@ final class KafkaFeed implements RowFeed {
         }
     }
 
-    private Map<TopicPartition, Long> probeHighWatermarks() throws InterruptedException {
-        // The interval since the previous request is no part of this one's duration.
-        outages.recordRequest(true, System.nanoTime());
-        Map<TopicPartition, Long> offsets = probe.probeHighWatermarks(readers.keySet());
-        outages.recordRequest(!offsets.isEmpty(), System.nanoTime());
-        return offsets;
+    /** A probe takes several round trips, so it runs beside the reading of records. */
+    private void followClock() {
+        if (clockProbe != null && clockProbe.isDone()) {
+            if (clockProbe.isCompletedExceptionally()) {
+                throw Futures.unwrapError(clockProbe.exceptionNow());
+            }
+            ClockProbe result = clockProbe.resultNow();
+            result.offsets()
+                    .forEach((partition, offset) -> needsCommit |= Objects.requireNonNull(readers.get(partition))
+                            .offerClockBoundary(offset, result.boundary()));
+            clockProbe = null;
+            clockNanos = System.nanoTime();
+        } else if (clockProbe == null
+                && input.boundaries().maxLag() != null
+                && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
+            Set<TopicPartition> partitions = Set.copyOf(readers.keySet());
+            clockProbe = CompletableFuture.supplyAsync(
+                    () -> probeClock(partitions), Thread.ofPlatform().daemon().name("kafka-probe")::start);
+        }
+    }
+
+    private ClockProbe probeClock(Set<TopicPartition> partitions) {
+        try {
+            // The interval since the previous request is no part of the next one's duration.
+            outages.recordRequest(true, System.nanoTime());
+            long clockBoundary = input.boundaries().computeClockBoundary();
+            Map<TopicPartition, Long> offsets = clockTopicProbe.probeHighWatermarks(partitions);
+            outages.recordRequest(!offsets.isEmpty(), System.nanoTime());
+            boolean isAvailable = !offsets.isEmpty()
+                    && clockTopicProbe.canReplicateRecords(() -> outages.recordRequest(true, System.nanoTime()));
+            outages.recordRequest(isAvailable, System.nanoTime());
+            return new ClockProbe(
+                    clockBoundary, isAvailable && outages.recordAnswer(System.nanoTime()) ? offsets : Map.of());
+        } catch (InterruptedException exception) {
+            throw new CompletionException(exception);
+        }
     }
 
     private boolean isFarAhead(PartitionReader reader) {
@@ -309,7 +334,7 @@ final class KafkaFeed implements RowFeed {
     }
 
     private void checkTopic() throws InterruptedException {
-        if (probeHighWatermarks().isEmpty()) {
+        if (probe.probeHighWatermarks(readers.keySet()).isEmpty()) {
             return;
         }
         List<String> slowest = readers.entrySet().stream()

@@ -26,13 +26,13 @@ final class OutageTracker {
     }
 
     /** Records one of the requests between two calls of {@link #recordAnswer}, whose round trips may add up to more than the timeout. */
-    void recordRequest(boolean hasSucceeded, long nowNanos) {
+    synchronized void recordRequest(boolean hasSucceeded, long nowNanos) {
         hasInterruption |= !hasSucceeded || nowNanos - requestEndNanos > TopicProbe.TIMEOUT.toNanos();
         requestEndNanos = nowNanos;
     }
 
     /** Records that the leaders of all partitions have answered, and returns whether the clock may set a boundary. */
-    boolean recordAnswer(long nowNanos) {
+    synchronized boolean recordAnswer(long nowNanos) {
         recordRequest(true, nowNanos);
         long gapNanos = nowNanos - answerNanos;
         answerNanos = nowNanos;

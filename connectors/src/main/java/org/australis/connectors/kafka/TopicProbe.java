@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -34,11 +35,21 @@ final class TopicProbe implements AutoCloseable {
 
     private final KafkaInput input;
     private final Admin admin;
-    private boolean isReachable = true;
+    private final AtomicBoolean isReachable;
 
     TopicProbe(KafkaInput input) {
+        this(input, new AtomicBoolean(true));
+    }
+
+    private TopicProbe(KafkaInput input, AtomicBoolean isReachable) {
+        this.isReachable = isReachable;
         this.input = input;
         admin = input.settings().createAdmin();
+    }
+
+    /** Returns a probe with its own connections. Each change of reachability is still reported once. */
+    TopicProbe openSeparateClient() {
+        return new TopicProbe(input, isReachable);
     }
 
     /** Returns the end offsets, including the records in and behind open transactions. */
@@ -125,9 +136,8 @@ final class TopicProbe implements AutoCloseable {
 
     /** Prints a message if it has changed. */
     void reportReachability(boolean hasAnswered) {
-        if (hasAnswered != isReachable) {
-            isReachable = hasAnswered;
-            input.messages().accept(isReachable ? "Kafka answers again" : "Kafka does not answer; retrying");
+        if (isReachable.getAndSet(hasAnswered) != hasAnswered) {
+            input.messages().accept(hasAnswered ? "Kafka answers again" : "Kafka does not answer; retrying");
         }
     }
 
