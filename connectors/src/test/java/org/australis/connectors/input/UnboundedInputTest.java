@@ -2,6 +2,7 @@ package org.australis.connectors.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
@@ -25,6 +26,7 @@ import org.australis.sql.statement.StatementParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the records of a followed file, a pipe and datagrams end. */
 @Timeout(30)
@@ -67,11 +69,33 @@ class UnboundedInputTest {
         assertThat(readValues(Input.fromFile(releasedFile))).containsExactly("50");
     }
 
+    @Test
+    @ExpectedToFail(value = "N721", withExceptions = AssertionError.class)
+    void aLogLineAndAMarkerMayPrecedeTheFirstObjectOfAConnection() {
+        Input input = Input.fromStandardInput(
+                        createStream("[WARN] x\n#end 2027-01-01T00:00:00Z\n", "{\"ts\":\"2027-01-02\",\"n\":20}\n"))
+                .withFraming(Input.Framing.PIPE);
+        assertThat(assertDoesNotThrow(() -> readValues(input, Map.of("marker", "#end"))))
+                .containsExactly("rejected line 1", "2");
+    }
+
+    @Test
+    void aLogLineMayPrecedeTheFirstObjectOfAConnection() throws InterruptedException {
+        Input input = Input.fromStandardInput(
+                        createStream("[WARN] x\n", "{\"ts\":\"2027-01-02\",\"n\":20}\n#end 2027-01-03T00:00:00Z\n"))
+                .withFraming(Input.Framing.PIPE);
+        assertThat(readValues(input, Map.of("marker", "#end"))).containsExactly("rejected line 1", "2");
+    }
+
     private static List<String> readValues(Input input) throws InterruptedException {
+        return readValues(input, Map.of());
+    }
+
+    private static List<String> readValues(Input input, Map<String, String> options) throws InterruptedException {
         List<String> values = new ArrayList<>();
         try (InputReader reader = new InputReader(
                 TABLE,
-                InputLayout.fromOptions(TABLE, Map.of()),
+                InputLayout.fromOptions(TABLE, options),
                 List.of(input),
                 _ -> StreamAssigner.createEmpty(TABLE))) {
             for (RowChunk chunk; (chunk = reader.pollChunk(Long.MAX_VALUE)) != null; ) {
