@@ -14,6 +14,7 @@ from astropy.utils.masked import Masked
 from test_client import SECOND, START, create_table, read_values
 
 from australis import AustralisError, Client
+from australis._time import convert_to_nanoseconds
 
 SOURCE_ID = 5853498713190525697
 TIMES = ["2027-01-01T00:00:00", "2027-01-01T00:00:01"]
@@ -172,3 +173,10 @@ def test_ambiguous_boundary_is_refused(client: Client, index: int, text: str) ->
     writer = create_table(client, f"ambiguous_boundary_{index}", "id BIGINT")
     with pytest.raises(AustralisError, match="ISO 8601"):
         writer.send_boundary(text)
+
+
+@pytest.mark.parametrize("zone", ["UTC+3", "UTC +3", "GMT-03:00"])
+def test_offset_after_a_zone_name_is_refused(zone: str) -> None:
+    assert convert_to_nanoseconds("1970-01-01 03:00 +03:00", 1) == 0
+    with pytest.raises(AustralisError, match="ISO 8601"):
+        convert_to_nanoseconds(f"2027-01-08 12:00 {zone}", 0)
