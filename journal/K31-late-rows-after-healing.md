@@ -26,3 +26,10 @@ its CPUs had waited 3,819 s for the host, against 4 to 89 s in the other runs.
 |---|---|---|---|---|---|---|
 | cc10a336 | 39,951; 4,159; 6,663 | 50; 77; 46 | 24; 19; 19 | 25; 20; 20 | 7.5; 7.1; 7.0 | 3,896; 3,456; 3,557 |
 | 5f09ed5e | 14,400; 42,386 | 0; 170 | 27; 43 | 29; 45 | 8.0; 9.4 | 3,981; 4,414 |
+
+The same with `--seed 950231`. All six runs passed the gate and had no untrue row. The longer correction was not traced to a fix.
+
+| | Late rows | Inexact rows | Worst, s | Correction, s | WAN, GB | CPU, s |
+|---|---|---|---|---|---|---|
+| cc10a336 | 15,758; 2,572; 4,554 | 600; 32; 13 | 26; 21; 5 | 28; 25; 25 | 7.9; 7.6; 7.5 | 3,809; 3,536; 3,350 |
+| fa6d7b72 | 9,527; 16,794; 16,198 | 459; 1,366; 0 | 32; 38; 38 | 35; 41; 39 | 8.6; 9.1; 9.1 | 4,012; 4,204; 4,311 |

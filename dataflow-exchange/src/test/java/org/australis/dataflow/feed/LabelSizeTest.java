@@ -13,6 +13,7 @@ import org.australis.core.wire.WireWriter;
 import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LabelSizeTest {
     /** Each label follows the previous one on a live session, as it does in the output of a fragment. */
@@ -40,6 +41,25 @@ class LabelSizeTest {
             previous = getLabel(received.expandLabel(previous));
             assertThat(previous).isEqualTo(label);
         }
+    }
+
+    /** The first label of a session and those of fetched segments are sent whole. */
+    @Test
+    @ExpectedToFail(value = "N443", withExceptions = AssertionError.class)
+    void spansOfRepeatedlyLateSitesAtMostDoubleAWholeLabel() {
+        List<String> sites =
+                IntStream.range(10, 30).mapToObj(site -> "telescope-" + site).toList();
+        Map<String, AbsentSpans> spans = new HashMap<>();
+        for (int second = 0; second < 200; second++) {
+            spans.merge(
+                    sites.get(second % sites.size()),
+                    AbsentSpans.createOpenSpan(second * SECOND, 600 * SECOND).clipEnd((second + 3) * SECOND),
+                    AbsentSpans::extendOver);
+        }
+        MissingInput label = new MissingInput(MissingInput.Cause.ABSENT, "events", "r1", sites, "", 0);
+
+        assertThat(countEncodedBytes(List.of(label.withSpans(spans))))
+                .isLessThanOrEqualTo(2 * countEncodedBytes(List.of(label)));
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the seeds of {@code australis soak --lifecycle}. {@code -DsoakSeeds=A,B} selects others. */
 class LifecycleSimulationTest {
@@ -32,5 +33,11 @@ class LifecycleSimulationTest {
     @Test
     void replacementOfAFailedQueryLeavesNoGap() {
         recordsFollowFromTheAcknowledgedRowsAndTheReplies(7341804);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N654", withExceptions = AssertionError.class)
+    void droppedVersionOverAPausedStreamReportsNoGap() {
+        recordsFollowFromTheAcknowledgedRowsAndTheReplies(9501815);
     }
 }
