@@ -25,6 +25,7 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query is reported as stable only while its output is complete and current. */
 class QueryStatusTest {
@@ -116,6 +117,30 @@ class QueryStatusTest {
     @ValueSource(longs = {8810784, 8811038, 8810304, 7730077})
     void subscriberReportsAStallByItself(long seed) {
         new RandomSimulation(seed, FaultKind.ALL, true).run();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N720", withExceptions = AssertionError.class)
+    void subscriptionIsStableWhileADelayedSourceIsBeforeItsStart() {
+        assertThat(subscribeToDelayedSource(30).getState()).isEqualTo(FeedState.STABLE);
+    }
+
+    @Test
+    void subscriptionIsStableAfterADelayedSourceHasPassedItsStart() {
+        assertThat(subscribeToDelayedSource(5).getState()).isEqualTo(FeedState.STABLE);
+    }
+
+    /** Subscribes at {@code fromSecond}, then sends seconds 0 to 11 in real time, at least 60 s behind the wall clock. */
+    private static RecordReader subscribeToDelayedSource(long fromSecond) {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        script.world.runFor(60 * SECOND);
+        script.cluster.executeSql("CREATE QUERY q AS SELECT amount FROM readings");
+        RecordReader reader = script.subscribe("q", fromSecond * SECOND);
+        for (int second = 0; second < 12; second++) {
+            script.sendSecond(1, second);
+            script.world.runFor(SECOND);
+        }
+        return reader;
     }
 
     private static Simulation startSimulation(String regions) {
