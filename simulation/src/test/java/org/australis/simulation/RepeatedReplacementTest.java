@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -10,6 +11,7 @@ import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a restore, replacements are repeated before their input, with their original boundaries. */
 class RepeatedReplacementTest {
@@ -72,6 +74,26 @@ class RepeatedReplacementTest {
         script.waitUntilStable(reader, 8);
         assertThat(reader.formatStableValues())
                 .containsExactly("[0.0]", "[1.0]", "[2.0]", "[3.0]", "[4.0]", "[-5.0]", "[-6.0]", "[-7.0]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N653", withExceptions = AssertionError.class)
+    void boundaryOfAReplacementBeforeAnyInputIsAccepted() {
+        ScriptedCluster original = ScriptedCluster.startWithStreams(1, 1);
+        ScriptedCluster restored = ScriptedCluster.startWithStreams(1, 1);
+        original.createQuery("q", "replicas = 2", "SELECT amount FROM readings");
+        restored.createQuery("q", "replicas = 2", "SELECT amount FROM readings");
+        String select = "SELECT -amount AS amount FROM readings";
+        String boundary = original.cluster
+                .executeSql("CREATE OR REPLACE QUERY q AS " + select)
+                .results()
+                .getFirst()
+                .message()
+                .replace("replaced query q at ", "");
+
+        assertThatCode(() -> restored.cluster.executeSql(
+                        "CREATE OR REPLACE QUERY q WITH (boundary = '" + boundary + "') AS " + select))
+                .doesNotThrowAnyException();
     }
 
     private static void commitSeconds(ScriptedCluster script, int fromSecond, int toSecond) {
