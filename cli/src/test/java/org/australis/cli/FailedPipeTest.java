@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The producer keeps its pipe open while an agent fails and the next one continues. */
 @Timeout(90)
@@ -103,6 +104,24 @@ class FailedPipeTest extends SingleNodeFixture {
             assertAgentFails("quoted", "--all-streams", "--marker=#end", "--columns=ts,id,n", "--rejects=" + rejects);
         }
         assertThat(Files.readString(rejects)).contains("note", ",1,10", ",1,30", "\"line\":5");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N652", withExceptions = AssertionError.class)
+    void theValidLinesAfterAnUnclosedQuoteAreKeptWithoutARejectsFile() throws Exception {
+        String[] options = {"--all-streams", "--marker=#end", "--columns=ts,id,n"};
+        try (FileChannel producer = openPipe("buffered")) {
+            writeText(
+                    producer,
+                    formatTime(0) + ",1,5\n\"note\n" + formatTime(1) + ",1,10\n#end " + formatTime(2) + "\n"
+                            + formatTime(3) + ",1,30\n");
+            assertAgentFails("buffered", options);
+            writeText(producer, formatTime(5) + ",1,50\n#end " + formatTime(9) + "\n");
+
+            try (CommandProcess _ = startAgent("buffered", options)) {
+                assertThat(readRecordUntil("buffered", 8)).isEqualTo("1,11,5 1,11,10 1,11,30 1,11,50");
+            }
+        }
     }
 
     private static FileChannel openPipe(String table) throws Exception {
