@@ -253,6 +253,19 @@ class RotationTest extends SingleNodeFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "N651", withExceptions = AssertionError.class)
+    void anUnrelatedFileWithANumericSuffixIsNotReadAfterARestart() throws Exception {
+        Path file = createUnreadRow("suffixed");
+        Files.writeString(Path.of(file + ".4711"), formatRows("6,1,66"));
+        appendText(file, formatTime(7) + ",1,70\n");
+        Files.move(file, Path.of(file + ".1"));
+        Files.writeString(file, formatRows("9,1,90"));
+        try (CommandProcess _ = startFollowing("suffixed", file)) {
+            assertThat(readRecordUntil("suffixed", 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,70");
+        }
+    }
+
+    @Test
     void aSuccessorThatIsCompressedBeforeItsFirstRowIsReadIsFound() throws Exception {
         createTable("unopened", 1);
         Path file = writeFile("1,1,10", "3,1,30");
