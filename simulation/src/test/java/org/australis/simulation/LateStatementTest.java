@@ -59,6 +59,9 @@ class LateStatementTest extends FailingQueryFixture {
                 .hasMessageContaining("needs input before the retained input");
         String start = String.valueOf(catchThrowable(() -> script.cluster.executeSql(statement)))
                 .replaceFirst(".*give a start of at least (\\S+) .*", "$1");
+        assertThatThrownBy(() -> script.cluster.executeSql(
+                        statement.replace("q AS", "q WITH (start = '1970-01-01 00:00:01') AS")))
+                .hasMessageEndingWith("the earliest start of this query is " + start);
         script.world.runFor(60 * SECOND);
         script.cluster.executeSql(statement.replace("q AS", "q WITH (start = '" + start + "') AS"));
         assertThat(readCompleteRecord().size()).isEqualTo(nextSecond + BURST_ROW_COUNT);

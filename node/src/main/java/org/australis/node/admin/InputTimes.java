@@ -46,9 +46,14 @@ final class InputTimes {
         if (!(option instanceof StartOption.At(long timestamp))) {
             return earliestStart;
         }
+        return requireRetainedStart(timestamp, earliestStart, trimLimit);
+    }
+
+    /** Returns {@code timestamp} unless it precedes {@code earliestStart}, whose input begins at {@code retainedFrom}. */
+    static long requireRetainedStart(long timestamp, long earliestStart, long retainedFrom) {
         if (timestamp < earliestStart) {
             throw AustralisException.invalid("start " + Timestamps.format(timestamp)
-                    + " needs input before the retained input, which begins at " + Timestamps.format(trimLimit)
+                    + " needs input before the retained input, which begins at " + Timestamps.format(retainedFrom)
                     + "; the earliest start of this query is " + Timestamps.format(earliestStart));
         }
         return timestamp;

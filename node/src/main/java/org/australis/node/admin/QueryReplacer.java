@@ -78,7 +78,7 @@ final class QueryReplacer {
             QueryEntry planned,
             long startAfterFailure,
             CatalogDraft draft) {
-        QueryEntry successor = planned.withStart(resolveStart(statement, planned.plan(), startAfterFailure, draft));
+        QueryEntry successor = planned.withStart(resolveStart(statement, planned.plan(), startAfterFailure));
         // The option boundary applies only to the latest version.
         QueryEntry continuationCandidate = successor.withSpan(
                 new VersionSpan("", planned.span().inputFrom(), Timestamps.BEGINNING, Timestamps.END, false));
@@ -239,14 +239,14 @@ final class QueryReplacer {
     }
 
     /** A requested start may precede the trim limit if its input is reserved, which holds from {@code earliestStart} on. */
-    private static long resolveStart(
-            Statement.CreateQuery statement, QueryPlan plan, long earliestStart, CatalogDraft draft) {
+    private static long resolveStart(Statement.CreateQuery statement, QueryPlan plan, long earliestStart) {
         if (!(statement.options().start() instanceof StartOption.At option)) {
             return earliestStart;
         }
-        return option.timestamp() >= earliestStart
-                ? option.timestamp()
-                : statement.position().locateErrors(() -> new InputTimes().resolveStart(option, plan, draft));
+        long retainedFrom = Timestamps.add(earliestStart, -plan.startLookback());
+        return statement
+                .position()
+                .locateErrors(() -> InputTimes.requireRetainedStart(option.timestamp(), earliestStart, retainedFrom));
     }
 
     private static long resolveEarliestStart(CatalogDraft draft, QueryPlan plan) {
