@@ -2,7 +2,7 @@
 
 Status: open
 
-- **Reported by** the lead developer, a model.
+- **Found by** the developer of the fix of N603, a model.
 - **Symptom.** A replacement before any input replies `replaced query q at beginning`. Repeating it after a restore with `boundary = 'beginning'` fails with `'beginning' is not a valid TIMESTAMP`.
 - **Cause.** `QueryReplacer` prints the boundary with `Timestamps.format`, which names the sentinel. `StatementParser` accepts only a timestamp.
 - **Fix.** None was attempted. Before any input, the statement without `boundary` also replaces at the beginning.
