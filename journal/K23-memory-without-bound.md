@@ -31,3 +31,10 @@ Status: open
   break documented queries.
 
 **Test.** `NodeMemoryTest.queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning` and `WideRowStepTest.rowsOfOneTimestampAreReadInBoundedMemory` are expected to fail.
+
+## Requests over many streams on a busy machine
+
+In one CI run beside a soak and a cluster, the nodes of `StreamLimitTest` (in its status request) and of
+`RequestMemoryTest.aCatalogThatIsFullOfWideTablesRefusesMoreAndSurvivesAllKindsOfRequestAtOnce` exited with `OutOfMemoryError`. With less load, each passed
+4 of 4 runs on that code, 2 of 2 on a7e854ec and 2 of 2 on 5f09ed5e. The cause was not traced, and the tests are unchanged. One candidate: the 2 s timeout of a partition's
+description ends a request's `ListingAdmission` while the description is still in memory.

@@ -9,3 +9,8 @@ Status: open
   and keeps logging empty spans for the pause. They never commit, but its scans count them as received input.
 - **Fix.** Not attempted. `ScanInput.isAbsent` could count an uncommitted span of a pause as absent. That would also name every paused site as absent whenever a commit is late.
 - **Test.** `ResumedSiteLabelTest`, expected to fail.
+
+## A site that is added during splits
+
+The last history tester, a model, saw in two random runs that a tentative version omitted a new site for up to 0.6 s and named only other sites (N723). It has no script or test.
+`MissingInputs.merge` may absorb the entry without sites, which stands for unknown streams, into one of the same region.
