@@ -38,7 +38,7 @@ recomputed the record. All four cases of `RecomputedRecordTest` failed on that d
 
 Readers wait while the recomputation is possible, and get the error otherwise. The scrub triggers it too, since the input may be
 trimmed by the time of the first read. The cost is that of the release: everything after the block is computed again.
-A [temporary query for the span alone](K2-record-repair.md) has since replaced that version.
+A [temporary query for the span alone](bugs/K2-record-repair.md) has since replaced that version.
 
 ## Ingest logs
 

@@ -19,7 +19,7 @@ which checkpoints hold input, which replicas move, the state in `SHOW QUERIES`, 
 | Does a restart retry? | Yes, as before; no. | No. A replacement must know that the old version emits nothing more. |
 | Does a stage stop when the stage before it fails? | Yes, as before; it only passes the reason on. | It passes it on. Otherwise a resume races: a stage that restarts first sees the old failure and records its own. |
 | How is lost state recomputed? | Reset the stages in place; start a new version with the same plan. | A new version. A reset needs an epoch in every feed and checkpoint, and versions already join two records at a boundary. |
-| How long does a failed query hold input? | A time limit of its own; the table's retention. | The retention at first. It now holds its input [until an operator acts](K1-failed-query-input.md). |
+| How long does a failed query hold input? | A time limit of its own; the table's retention. | The retention at first. It now holds its input [until an operator acts](bugs/K1-failed-query-input.md). |
 
 State counts as lost only if *every* replica of a producer has refused the input, and every peer has said that it has no later state.
 The first idea used the existing "trimmed" condition, which asks only the replicas that answer. One reachable ingest member that is still
@@ -41,7 +41,7 @@ unsynced output without any crash. Now:
 - An entry says whether its frontier is final: the replica is new, has emitted stable output for input that was sent after it started, or has kept the output of such a run.
   If one entry is not final, the statement takes a fence.
 
-A replica with no files at all counted as new, which was [wrong after a lost disk](K11-replacement-after-lost-disks.md).
+A replica with no files at all counted as new, which was [wrong after a lost disk](bugs/K11-replacement-after-lost-disks.md).
 
 ## Tests
 

@@ -2,7 +2,7 @@
 
 The goal: each limit is tested just below and just above, at the default heap, live and in a replay. Below it the result is exact. Above it
 the request is refused or the query fails alone, with its reason. Only the first table and the limits of queries reach all of that. The new tests found
-[N350](N350-array-text.md), [N351](N351-reference-table-memory.md) and [N352](N352-limits-misstated.md).
+[N350](bugs/N350-array-text.md), [N351](bugs/N351-reference-table-memory.md) and [N352](bugs/N352-limits-misstated.md).
 
 ## Data: a process with a heap of 256 MiB, live and in a replay
 
@@ -63,4 +63,4 @@ These were matched by their names and assertions on messages, and not all were r
 ## Slow near the limits
 
 One segment of 4,194,304 rows takes about 2 s for a live run and a replay. Each step of a replay, or of segments that overlap, reads each whole
-entry again, so that time is still quadratic. Before [N353](N353-decoded-segment.md) was fixed, six overlapping segments of a million rows took 70 s; that was not measured again.
+entry again, so that time is still quadratic. Before [N353](bugs/N353-decoded-segment.md) was fixed, six overlapping segments of a million rows took 70 s; that was not measured again.

@@ -16,7 +16,7 @@ import org.australis.protocol.feed.FeedState;
 
 /**
  * Decides whether a replica can be evicted without losing output or state. The others may have empty or outdated disks, so
- * agreement among those that answer proves nothing about one that does not. See journal/N112-eviction-proof.md.
+ * agreement among those that answer proves nothing about one that does not. See journal/bugs/N112-eviction-proof.md.
  *
  * @param newNode the replica that the fragment's replacement has added
  * @param statuses those of the fragment's replicas that answer

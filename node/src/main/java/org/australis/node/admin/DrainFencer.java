@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Ends the record of a dropped query at a fence, if its replicas cannot tell how much was delivered. No replica has passed the
- * fence, and none will without learning of that end. See journal/K3-dropped-record-end.md.
+ * fence, and none will without learning of that end. See journal/bugs/K3-dropped-record-end.md.
  */
 public final class DrainFencer {
     private static final Logger LOG = LoggerFactory.getLogger(DrainFencer.class);

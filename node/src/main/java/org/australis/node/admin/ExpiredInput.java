@@ -20,7 +20,7 @@ import org.australis.ingest.streams.PartitionCaller;
 
 /**
  * Reserves the input before the trim limit that the partitions still have, for the successor of a version that failed in a backlog.
- * See journal/N225-replacement-loses-held-input.md.
+ * See journal/bugs/N225-replacement-loses-held-input.md.
  */
 final class ExpiredInput {
     private final Scheduler scheduler;

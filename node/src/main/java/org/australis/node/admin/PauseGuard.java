@@ -9,7 +9,7 @@ import org.australis.transport.rpc.CallerCheck;
 
 /**
  * Stops the changes of a request that may have waited through a pause of this node, if a table, view or query changed in that pause.
- * It is for clients whose open connection is the only sign that they still wait. See journal/N240-http-close-not-delivered.md.
+ * It is for clients whose open connection is the only sign that they still wait. See journal/bugs/N240-http-close-not-delivered.md.
  */
 public final class PauseGuard {
     private static final long PERIOD_NANOS = Timestamps.SECOND / 2;

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks each query that an earlier planner created, and replaces it at a boundary if its SQL now has another plan. It handles one
- * query per round. See journal/K14-stored-plans.md.
+ * query per round. See journal/bugs/K14-stored-plans.md.
  */
 public final class PlanUpgrader {
     private static final Logger LOG = LoggerFactory.getLogger(PlanUpgrader.class);

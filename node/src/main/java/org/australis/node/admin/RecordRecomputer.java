@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Recomputes a span of a record that no replica has. A repair is a temporary query with the version's plan, from which the
- * replicas fetch the span. It is created only where the retained input yields the same output. See journal/K2-record-repair.md.
+ * replicas fetch the span. It is created only where the retained input yields the same output. See journal/bugs/K2-record-repair.md.
  */
 public final class RecordRecomputer implements LostRecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RecordRecomputer.class);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that decoded reference tables and their indexes take. The bound is for the whole cluster, since any node can
- * come to host every query. See journal/N351-reference-table-memory.md.
+ * come to host every query. See journal/bugs/N351-reference-table-memory.md.
  */
 final class ReferenceMemory {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;

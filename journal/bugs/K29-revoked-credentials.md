@@ -26,4 +26,4 @@ Known from the project's docs: a node that lacks a revocation accepts the token 
   split after which a region stops alerting. The same holds for a removed node, and for a copy that has diverged or comes from an old disk.
   The holder can read, send rows, and pause or close streams there. `RevokedTokenTest.nodeThatIsCutOffRefusesTheToken` is expected to fail.
 - **A relay sees tokens and can assert any node's identity.** That needs TLS inside the tunnel, which was not built. It would take no right from a relay, which is a node: any node
-  may write the catalog, and so create an admin token ([security](security.md)), and it sees the token of each client that connects to it.
+  may write the catalog, and so create an admin token ([security](../security.md)), and it sees the token of each client that connects to it.

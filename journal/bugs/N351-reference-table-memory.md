@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found** by a developer, a model, while [testing the limits](limits-tested.md). A table of 4,194,280 rows of one `BIGINT` was loaded.
+**Found** by a developer, a model, while [testing the limits](../limits-tested.md). A table of 4,194,280 rows of one `BIGINT` was loaded.
 A node with a heap of 256 MiB exited when a query joined it. It is a part of [K23](K23-memory-without-bound.md).
 
 **Cause.** The limit of 4 MiB applies to the encoding, in which an integer takes 0 to 8 bytes. Decoded and indexed, such a row takes about 50

@@ -10,7 +10,7 @@ Status: fixed
 |---|---|---|
 | The end of the correction, because stage 5 of `transient_alert` withheld them after the fix of [K10](K10-mixed-lineages.md) | The reset of [N202](N202-withheld-tentative-rows.md). A busy stage no longer postpones a revision that its newest rows need. | `MixedLineageTest.longFrameResumesAfterAStormBeforeTheCorrectionEnds` |
 | Spare scans, which each reopened standby session and each link to a busy node started cold | A standby subscribes 350 to 700 ms later after an outage. A busy member's slow link starts no comparison. | `StandbySubscriptionTest`, for the first part |
-| Cores that other nodes used for replay, because under a quarter of their fragments were busy | Five busy fragments close the [gate](replay-gate.md). | `ReplayGateTest` |
+| Cores that other nodes used for replay, because under a quarter of their fragments were busy | Five busy fragments close the [gate](../replay-gate.md). | `ReplayGateTest` |
 
 ## Results
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found** by a developer, a model, while [testing the limits](limits-tested.md). In 3 of 8 runs, a node with a heap of 256 MiB exited with an
+**Found** by a developer, a model, while [testing the limits](../limits-tested.md). In 3 of 8 runs, a node with a heap of 256 MiB exited with an
 `OutOfMemoryError` before it acknowledged a segment of 4,194,304 rows and two columns. The node had just run and purged queries near their
 quotas. A new node survived the same segment in each of several runs.
 

@@ -2,7 +2,7 @@
 
 Status: open
 
-Known from [incomparable-versions](incomparable-versions.md). The stable record is not affected.
+Known from [incomparable-versions](../incomparable-versions.md). The stable record is not affected.
 
 ## Fixed cases
 

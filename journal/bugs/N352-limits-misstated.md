@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found** by a developer, a model, while [testing the limits](limits-tested.md).
+**Found** by a developer, a model, while [testing the limits](../limits-tested.md).
 
 **Cause.** `HeaderReader` counted the header among the 100 lines that may precede it. The planner ignores a join bound of over 3,660 days,
 and then said only that the join has no time bound.

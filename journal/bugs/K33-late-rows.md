@@ -8,7 +8,7 @@ Status: open
 silent, rows were up to 3 s late. The fix of N3 extended that to every `CREATE STREAM`. The stage now keeps its feeds and lanes,
 and replaces only the receivers. `AddedSiteFreshnessTest.rowsStayFreshWhileSitesJoinANewOrExistingRegion` shows it.
 
-**Failed attempts.** An [earlier one](soak.md) kept a feed that had ended, and gave wrong stable output. So feeds are kept only if
+**Failed attempts.** An [earlier one](../soak.md) kept a feed that had ended, and gave wrong stable output. So feeds are kept only if
 none of the new stream's region has a stable segment beyond its start. A draft of this fix failed a query, because lineages
 identified channels by index. They now use names.
 

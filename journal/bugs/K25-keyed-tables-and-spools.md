@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found** in the journal ([temporal-join](temporal-join.md)).
+**Found** in the journal ([temporal-join](../temporal-join.md)).
 
 **Cause.** A version of any age can be current, and the log is trimmed only by time. A spool evicted only input that is older than its stage's
 lookback, which is unbounded for a temporal join, `LAG` and `ROWS`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found** by a developer, a model, while [testing the limits](limits-tested.md). A node with a heap of 256 MiB exited with an
+**Found** by a developer, a model, while [testing the limits](../limits-tested.md). A node with a heap of 256 MiB exited with an
 `OutOfMemoryError` for one array of 28 MB whose elements contain `€`, for one of quotes, and for twelve ASCII arrays of 28 MB in one window.
 
 **Cause.** The limit counted the encoded elements of one call. The result was built as a list of Java objects, a growing UTF-16 buffer, a

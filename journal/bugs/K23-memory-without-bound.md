@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found** in the journal ([memory-quotas](memory-quotas.md), [request-memory](request-memory.md)), and reproduced by the SQL tester, a model.
+**Found** in the journal ([memory-quotas](../memory-quotas.md), [request-memory](../request-memory.md)), and reproduced by the SQL tester, a model.
 
 **Cause.** The quotas counted only the stable lanes of stages.
 
