@@ -56,10 +56,10 @@ def test_record_without_a_reachable_replica_is_an_error() -> None:
 
 def test_record_that_ends_at_a_failure_reports_it() -> None:
     with run_fake_nodes("has_failed_query") as urls, Client(urls, "token") as client:
-        with pytest.warns(RuntimeWarning, match="memory quota"):
-            assert client.read_dataframe("q")["n"].tolist() == [7]
-        with pytest.raises(AustralisError, match="memory quota"):
-            client.read_dataframe("q", start=FRONTIER)
+        for start in (None, FRONTIER):
+            with pytest.raises(AustralisError, match="memory quota"):
+                client.read_dataframe("q", start=start)
+        assert client.read_dataframe("q", until=FRONTIER)["n"].tolist() == [7]
 
 
 def test_span_before_the_start_of_the_query_ends() -> None:

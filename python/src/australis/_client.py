@@ -136,7 +136,7 @@ class Client:
         description = self.describe_query(query)
         start_time = convert_to_nanoseconds(start, BEGINNING)
         if until is None:
-            end = fetch_stable_frontier(self._transport, query, start_time)
+            end = fetch_stable_frontier(self._transport, query)
         else:
             end = convert_to_nanoseconds(until, END)
         return read_stable_frame(self._transport, description, start_time, end)

@@ -1,6 +1,5 @@
 """Reads the stable record into pandas and astropy."""
 
-import warnings
 from typing import TYPE_CHECKING
 
 import pandas as pd
@@ -18,22 +17,26 @@ if TYPE_CHECKING:
 _CHUNK_ROW_COUNT = 16_384
 
 
-def fetch_stable_frontier(transport: Transport, query: str, start: int) -> int:
-    """Return the end of the record, or raise `unavailable` if no replica reports it."""
+def fetch_stable_frontier(transport: Transport, query: str) -> int:
+    """Return the end of the record, or raise `unavailable` if it is unknown and `conflict` if it is a failure."""
 
     def require_replica(response: JsonObject) -> None:
         [status] = response["queries"]
         if not status.get("record_reachable", reaches_record(status)):
-            raise AustralisError("unavailable", f"no replica of the record of query {query!r} is reachable")
+            raise AustralisError(
+                "unavailable",
+                f"no replica with the whole record of query {query!r} is reachable; it may continue after "
+                f"{status['stable_frontier'] or 'its start'}. Pass until to read the rows before that time",
+            )
 
     [status] = transport.request_json(f"{format_query_path(query)}/status", validate_result=require_replica)["queries"]
-    frontier = END if status["ended"] else convert_to_nanoseconds(status["stable_frontier"], BEGINNING)
     if failure := status.get("record_failure"):
-        message = f"the stable record ends at {status['stable_frontier'] or 'its start'}: {failure}"
-        if start >= frontier:
-            raise AustralisError("conflict", message)
-        warnings.warn(message, RuntimeWarning, stacklevel=3)
-    return frontier
+        raise AustralisError(
+            "conflict",
+            f"the stable record ends at {status['stable_frontier'] or 'its start'}: {failure}; "
+            "pass that time as until to read the rows before it",
+        )
+    return END if status["ended"] else convert_to_nanoseconds(status["stable_frontier"], BEGINNING)
 
 
 def read_stable_frame(transport: Transport, query: QueryDescription, start: int, until: int) -> pd.DataFrame:

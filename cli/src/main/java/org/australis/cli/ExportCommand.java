@@ -119,15 +119,13 @@ final class ExportCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Returns the default of {@code --until}. Throws CONFLICT if a failure ends the record at or before {@code --from}. */
-    private long resolveEnd(StableRecord.Frontier frontier) {
+    /** Returns the default of {@code --until}. Throws CONFLICT if a failure has truncated the record. */
+    private static long resolveEnd(StableRecord.Frontier frontier) {
         if (!frontier.failure().isEmpty()) {
-            String message =
-                    "the stable record ends at " + Timestamps.format(frontier.time()) + ": " + frontier.failure();
-            if (from >= frontier.time()) {
-                throw new AustralisException(AustralisException.Code.CONFLICT, message);
-            }
-            spec.commandLine().getErr().println("warning: " + message);
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "the stable record ends at " + Timestamps.format(frontier.time()) + ": " + frontier.failure()
+                            + "; pass that time as --until to export the rows before it");
         }
         return frontier.time();
     }

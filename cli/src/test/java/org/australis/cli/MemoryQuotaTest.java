@@ -73,6 +73,7 @@ class MemoryQuotaTest {
     }
 
     private void verifyExportOfFailedQuery(String query, String expectedReason) {
+        runCommand("export", query, "--cluster", directory).assertFailure(expectedReason);
         runCommand("export", query, "--from=1970-01-02", "--cluster", directory).assertFailure(expectedReason);
     }
 

@@ -56,7 +56,13 @@ public final class StableRecord {
         }
         ClusterStatus.QueryStatus status = fetchStatusAfterRecovery();
         if (!status.recordReachable()) {
-            throw createUnreachableError(node);
+            throw status.fragments().stream().noneMatch(replica -> replica.stage() == query.outputStage())
+                    ? createUnreachableError(node)
+                    : new AustralisException(
+                            AustralisException.Code.UNAVAILABLE,
+                            "the record of " + describeRecord(node) + " may continue after "
+                                    + Timestamps.format(status.stableFrontier())
+                                    + ", where the replicas that answer end; pass that time as --until to export the rows before it");
         }
         long time = node == null
                 ? status.stableFrontier()

@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -7,12 +8,14 @@ import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 
@@ -23,12 +26,17 @@ import org.australis.protocol.admin.ClusterStatus.StreamStatus;
  * @param failure the failure of the version at {@code time}, or empty
  */
 record RecordFrontier(long time, boolean isKnown, String failure) {
-    /** {@code versions} is oldest first, and {@code fragments} may include those of other queries. */
+    /**
+     * {@code versions} is oldest first, and {@code fragments} may include those of other queries.
+     *
+     * @param reachableNodes the nodes that have answered, or none if {@code snapshot} may lack replicas or ingest members
+     */
     static RecordFrontier computeFrontier(
             CatalogSnapshot snapshot,
             List<QueryEntry> versions,
             List<FragmentStatus> fragments,
-            List<StreamStatus> streams) {
+            List<StreamStatus> streams,
+            Set<String> reachableNodes) {
         for (QueryEntry version : versions) {
             // A replaced version of a running query is marked as dropped once its record is complete.
             if (version.dropped() && !versions.getLast().dropped()) {
@@ -44,7 +52,8 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
             if (time < version.span().to() && !precedesLaterOutput) {
                 return new RecordFrontier(
                         time,
-                        includesDeliveredOutput(snapshot, version, outputs, streams, time),
+                        includesDeliveredOutput(snapshot, version, outputs, streams, time)
+                                && !mayTrailSilentReplica(snapshot, version, outputs, reachableNodes),
                         describeFailure(snapshot, version));
             }
         }
@@ -104,6 +113,24 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
                     || outputs.size() >= version.listOutputNodes().size();
         }
         return hasReachedInput(snapshot, version, streams, time);
+    }
+
+    /**
+     * Returns whether a replica on the other side of a split may read input that {@code outputs} cannot. Every member of an ingest
+     * partition has all of its committed input.
+     */
+    private static boolean mayTrailSilentReplica(
+            CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> outputs, Set<String> reachableNodes) {
+        if (outputs.stream().anyMatch(FragmentStatus::finished)
+                || reachableNodes.containsAll(version.listOutputNodes())) {
+            return false;
+        }
+        Set<String> tables =
+                version.plan().scans().stream().map(QueryPlan.Scan::table).collect(Collectors.toSet());
+        return reachableNodes.isEmpty()
+                || snapshot.list(PartitionEntry.KIND).stream()
+                        .filter(partition -> tables.contains(partition.id().table()))
+                        .anyMatch(partition -> Collections.disjoint(partition.members(), reachableNodes));
     }
 
     /** Stable output never passes the committed frontier of a stream that it reads. */

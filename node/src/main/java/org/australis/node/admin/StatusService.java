@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.PartitionId;
@@ -198,6 +199,10 @@ public final class StatusService {
                     tableStatuses.stream().flatMap(List::stream).toList();
             BlockerDiagnosis diagnosis =
                     new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses, fragments, unrepairedHolders);
+            Set<String> reachableNodes = nodeStatuses.stream()
+                    .filter(node -> node.reachable() && catalog.isAvailable())
+                    .map(NodeStatus::name)
+                    .collect(Collectors.toSet());
             RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
             return new ClusterStatus(
                     catalog.isAvailable() && topology.isMeasured(),
@@ -210,7 +215,11 @@ public final class StatusService {
                                     query.listProducers(snapshot),
                                     fragments,
                                     RecordFrontier.computeFrontier(
-                                            snapshot, query.listProducers(snapshot), fragments, streamStatuses),
+                                            snapshot,
+                                            query.listProducers(snapshot),
+                                            fragments,
+                                            streamStatuses,
+                                            reachableNodes),
                                     scanErrors,
                                     diagnosis,
                                     PlanCheckEntry.findProblem(snapshot, query)))
