@@ -1,0 +1,159 @@
+package org.australis.dataflow.head;
+
+import java.util.BitSet;
+import java.util.function.UnaryOperator;
+import org.australis.core.time.Timestamps;
+
+/** An append-only sequence of steps: its position, and exactly which input it has lacked. It holds no operator state. */
+final class Lane {
+    /** Beyond this many changes within a lookback, the oldest absences are overstated. */
+    private static final int MAX_ABSENCE_RUN_COUNT = 128;
+
+    /**
+     * The transitions are {@code BLOCKED} to {@code FETCHING} to {@code RUNNABLE} to {@code RUNNING} to {@code BLOCKED}. A
+     * cancelled read returns to {@code BLOCKED}, and a step with a further chunk of output to {@code RUNNABLE}.
+     */
+    enum State {
+        /** It has no step. */
+        BLOCKED,
+        /** It waits for the rows of a step. */
+        FETCHING,
+        /** It has the rows of a step, and waits for a thread. */
+        RUNNABLE,
+        RUNNING
+    }
+
+    private final int number;
+    private final long lookback;
+    private final StreamSpans absences;
+    private State state = State.BLOCKED;
+    private BitSet omittedStreams = StreamSets.EMPTY;
+    private long cursor;
+    private long outputFrom;
+    private long dueEnd = Timestamps.BEGINNING;
+    private long skippedEnd = Timestamps.BEGINNING;
+    private long lastStepNanos;
+
+    /** Creates a lane that has lacked nothing. */
+    Lane(long lookback, long cursor, long outputFrom) {
+        this(0, lookback, new StreamSpans(), cursor, outputFrom);
+    }
+
+    private Lane(int number, long lookback, StreamSpans absences, long cursor, long outputFrom) {
+        this.number = number;
+        this.lookback = lookback;
+        this.absences = absences;
+        this.cursor = cursor;
+        this.outputFrom = outputFrom;
+    }
+
+    /** Returns a lane that lacks {@code allStreams} from this one's cursor until the start of {@code fork}. */
+    Lane createChild(int childNumber, Fork fork, BitSet allStreams, long nowNanos) {
+        Lane child = new Lane(childNumber, lookback, absences.createCopy(), fork.start(), fork.outputFrom());
+        child.omittedStreams = omittedStreams;
+        child.dueEnd = fork.dueEnd();
+        child.skippedEnd = fork.start() > cursor ? fork.start() : skippedEnd;
+        child.lastStepNanos = nowNanos;
+        child.absences.addSpan(allStreams, cursor, fork.start());
+        child.absences.removeBefore(child.getLookbackStart());
+        return child;
+    }
+
+    /** It is unique in a {@link LaneSet}, and ascends with each fork. */
+    int getNumber() {
+        return number;
+    }
+
+    State getState() {
+        return state;
+    }
+
+    void setState(State newState) {
+        state = newState;
+    }
+
+    /** Returns whether the operators are at the cursor. */
+    boolean isBetweenSteps() {
+        return state == State.BLOCKED || state == State.FETCHING;
+    }
+
+    /** Returns the start of the next step. */
+    long getCursor() {
+        return cursor;
+    }
+
+    /** Returns the start of the next output. The steps before it only warm up the operators. */
+    long getFrontier() {
+        return Math.max(cursor, outputFrom);
+    }
+
+    /** Returns the time before which the lane waits for no input. */
+    long getDueEnd() {
+        return dueEnd;
+    }
+
+    long getLastStepNanos() {
+        return lastStepNanos;
+    }
+
+    /** Returns the streams for which the lane does not wait. */
+    BitSet getOmittedStreams() {
+        return omittedStreams;
+    }
+
+    /** Returns the absent input that can affect the output from the frontier on. */
+    StreamSpans getAbsences() {
+        return absences;
+    }
+
+    /** Returns whether a fork has skipped input that can affect the next output. */
+    boolean hasSkippedInput() {
+        return skippedEnd > getLookbackStart();
+    }
+
+    /** Returns whether this lane lacks nothing that {@code other}, which is not ahead, has read or waits for. */
+    boolean hasAllInputOf(Lane other) {
+        StreamSpans otherAbsences = other.absences.createCopy();
+        otherAbsences.addSpan(other.omittedStreams, other.cursor, cursor);
+        return StreamSets.isSubset(omittedStreams, other.omittedStreams)
+                && absences.isSubsetOf(otherAbsences, getLookbackStart(), cursor);
+    }
+
+    void awaitStreams(BitSet streams) {
+        omittedStreams = StreamSets.computeDifference(omittedStreams, streams);
+    }
+
+    void recordStep(BitSet absentStreams, long to, long nowNanos) {
+        absences.addSpan(absentStreams, cursor, to);
+        omittedStreams = absentStreams;
+        cursor = to;
+        lastStepNanos = nowNanos;
+        absences.removeBefore(getLookbackStart());
+        absences.limitRunCount(MAX_ABSENCE_RUN_COUNT);
+    }
+
+    /** Moves a lane past output that it need not compute. {@code newCursor} is at least one lookback before that output's end. */
+    void skipOutput(long newCursor, long newOutputFrom) {
+        cursor = newCursor;
+        outputFrom = newOutputFrom;
+    }
+
+    void renumberStreams(UnaryOperator<BitSet> mapping) {
+        omittedStreams = mapping.apply(omittedStreams);
+        absences.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
+    }
+
+    /** Records that the lane has not read {@code streams}, which begin at {@code start}. */
+    void addStreams(BitSet streams, long start) {
+        absences.addSpan(streams, Math.max(start, getLookbackStart()), cursor);
+    }
+
+    private long getLookbackStart() {
+        return Timestamps.subtract(getFrontier(), lookback);
+    }
+
+    @Override
+    public String toString() {
+        return "lane " + number + " " + state + " at " + Timestamps.format(cursor) + " without " + omittedStreams;
+    }
+}

@@ -1,0 +1,25 @@
+package org.australis.dataflow.head;
+
+import java.util.BitSet;
+
+/** What the lane rule knows about the streams of a query. */
+interface LaneInput {
+    /**
+     * The state of the streams from a requested time until {@code to}.
+     *
+     * @param unbuffered the streams whose rows this node does not hold
+     * @param unavailable those of them that it cannot fetch either
+     */
+    record Coverage(long to, BitSet unbuffered, BitSet unavailable) {}
+
+    BitSet getStreams();
+
+    /** Returns the time before which all input is committed. */
+    long getStableFrontier();
+
+    /** Returns the largest boundary that has started a deadline. No tentative lane passes it. */
+    long getLiveFrontier();
+
+    /** Returns the coverage from {@code from} until it changes, or until {@code limit}. */
+    Coverage findCoverage(long from, long limit);
+}

@@ -1,0 +1,345 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lanes of one head, and the rule by which they step, fork and end. It is a pure state machine: the owner passes the time,
+ * runs the steps that {@link #planStep} returns, and then calls {@link #tryForkLane}.
+ *
+ * <ul>
+ *   <li>A tentative lane waits for each stream that was present in its last step, and reads all that has arrived. The stable lane
+ *       waits for all input to commit.
+ *   <li>If live input is past its deadline and no lane has read it, the foremost lane that has not passed it is forked.
+ *   <li>If that lane is more than {@link #HORIZON} behind, the fork skips to at most that long before the input.
+ *   <li>A lane that reaches a later lane replaces it, if it lacks nothing that the other has read within the lookback.
+ * </ul>
+ */
+final class LaneSet {
+    /** Input that is further behind than this, in event time or by its age, is backlog. */
+    static final long HORIZON = 15 * Timestamps.SECOND;
+
+    static final int MAX_TENTATIVE_LANE_COUNT = 4;
+
+    private static final Comparator<Lane> LANE_ORDER = Comparator.comparingLong(Lane::getFrontier)
+            .thenComparing(lane -> lane.getCursor() < lane.getDueEnd() || !lane.hasSkippedInput())
+            .thenComparingInt(Lane::getNumber);
+
+    /** Owns the operators of the lanes. It must not call the lane set back. */
+    interface Listener {
+        /** Returns false if the parent's state cannot be copied now. */
+        boolean tryFork(Lane parent, Lane child, Fork fork);
+
+        void onDiscard(Lane lane);
+    }
+
+    private final LaneInput input;
+    private final long lookback;
+    private final Listener listener;
+
+    /** The input that some tentative lane has read in a step with output. */
+    private final StreamSpans readInput = new StreamSpans();
+
+    /** The live input that is past its deadline, and that no lane has read. */
+    private final StreamSpans overdueInput = new StreamSpans();
+
+    /** The stable lane, and then the tentative ones in {@link #LANE_ORDER}. The list is replaced, never modified. */
+    private List<Lane> lanes;
+
+    private long overdueFrontier = Timestamps.BEGINNING;
+    private long failedStepEnd = Timestamps.BEGINNING;
+    private int nextLaneNumber = 1;
+
+    /** The time before which the forks behind the foremost lane have used up their share of the steps. */
+    private long nextTrailingForkNanos = Long.MIN_VALUE;
+
+    /** When the foremost lane last had no overdue input ahead of it. */
+    private long lastCurrentNanos;
+
+    /** The stable lane reads from {@code cursor} on, and has output from {@code outputFrom} on. */
+    LaneSet(LaneInput input, long lookback, long cursor, long outputFrom, Listener listener, long nowNanos) {
+        this.input = input;
+        this.lookback = lookback;
+        this.listener = listener;
+        lanes = List.of(new Lane(lookback, cursor, outputFrom));
+        lastCurrentNanos = nowNanos;
+    }
+
+    /** Returns a snapshot, which begins with the stable lane and ends with the foremost. */
+    List<Lane> getLanes() {
+        return lanes;
+    }
+
+    Lane getStableLane() {
+        return lanes.getFirst();
+    }
+
+    Lane getForemostLane() {
+        return lanes.getLast();
+    }
+
+    /** Returns whether input beyond the stable output is past its deadline. Tentative lanes pause while none is. */
+    boolean isStableLaneLate() {
+        return getStableLane().getFrontier() < overdueFrontier;
+    }
+
+    /** Returns whether {@code lane} is about to read overdue input. */
+    boolean hasOverdueInput(Lane lane) {
+        return !overdueInput
+                .listRuns(lane.getFrontier(), Timestamps.add(lane.getFrontier(), HORIZON))
+                .isEmpty();
+    }
+
+    /** Returns whether overdue input has no output because a tentative step has failed. */
+    boolean isOutputSuspended() {
+        return getForemostLane().getFrontier() < Math.min(failedStepEnd, overdueFrontier);
+    }
+
+    /** Records that live input of {@code streams} has arrived up to {@code to}. Lanes wait again for streams that keep up. */
+    void recordLiveInput(BitSet streams, long to) {
+        if (to > overdueFrontier) {
+            for (Lane lane : lanes) {
+                if (lane.getCursor() >= to) {
+                    lane.awaitStreams(streams);
+                }
+            }
+        }
+    }
+
+    /** Records that the deadline of live input has passed. */
+    void recordDeadline(BitSet streams, long from, long to) {
+        overdueFrontier = Math.max(overdueFrontier, to);
+        long start = Math.max(from, getStableLane().getFrontier());
+        for (StreamSpans.Run run : readInput.listRuns(start, to)) {
+            overdueInput.addSpan(streams, start, run.from());
+            overdueInput.addSpan(StreamSets.computeDifference(streams, run.streams()), run.from(), run.to());
+            start = run.to();
+        }
+        overdueInput.addSpan(streams, start, to);
+    }
+
+    /** Returns the next step of {@code lane}, or null if it must wait. */
+    @Nullable
+    StepPlan planStep(Lane lane) {
+        long from = lane.getCursor();
+        long warmUpEnd = from < lane.getFrontier() ? lane.getFrontier() : Timestamps.END;
+        if (lane.equals(getStableLane())) {
+            long limit = Math.min(input.getStableFrontier(), warmUpEnd);
+            return from < limit ? new StepPlan(from, limit, StreamSets.EMPTY, limit < warmUpEnd) : null;
+        }
+        if (from < lane.getDueEnd()) {
+            LaneInput.Coverage coverage = input.findCoverage(from, Math.min(lane.getDueEnd(), warmUpEnd));
+            // Rows that have left the buffer would cause one fork after another.
+            overdueInput.removeSpan(coverage.unbuffered(), from, coverage.to());
+            return new StepPlan(from, coverage.to(), coverage.unbuffered(), false);
+        }
+        long liveFrontier = input.getLiveFrontier();
+        if (from >= liveFrontier || !isStableLaneLate()) {
+            return null;
+        }
+        LaneInput.Coverage coverage = input.findCoverage(from, liveFrontier);
+        if (!StreamSets.isSubset(coverage.unavailable(), lane.getOmittedStreams())) {
+            return null;
+        }
+        BitSet absentStreams = StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams());
+        long limit = coverage.to();
+        boolean isLast = limit == liveFrontier
+                || !StreamSets.isSubset(input.findCoverage(limit, liveFrontier).unavailable(), absentStreams);
+        return new StepPlan(from, limit, absentStreams, isLast);
+    }
+
+    /** Records that {@code lane} has run a step up to {@code to}, and discards the lanes that it replaces. */
+    void recordStep(Lane lane, BitSet absentStreams, long to, long nowNanos) {
+        long previousFrontier = lane.getFrontier();
+        lane.recordStep(absentStreams, to, nowNanos);
+        if (to <= previousFrontier) {
+            return;
+        }
+        if (lane.equals(getStableLane())) {
+            discardBeforeStableFrontier();
+            return;
+        }
+        BitSet readStreams = StreamSets.computeDifference(input.getStreams(), absentStreams);
+        readInput.addSpan(readStreams, previousFrontier, to);
+        overdueInput.removeSpan(readStreams, previousFrontier, to);
+        for (Lane other : listTentativeLanes()) {
+            if (!other.equals(lane)
+                    && other.getFrontier() >= previousFrontier
+                    && other.getFrontier() <= to
+                    && canReplace(lane, other)) {
+                discardLane(other);
+            }
+        }
+        setLanes(getStableLane(), listTentativeLanes());
+    }
+
+    /** Records that the output up to {@code frontier} is confirmed, and that the stable lane would warm up from {@code cursor}. */
+    void skipStableOutput(long cursor, long frontier) {
+        getStableLane().skipOutput(cursor, frontier);
+        discardBeforeStableFrontier();
+    }
+
+    /** Makes {@code lane} the stable lane. All of its input within the lookback must have committed unchanged. */
+    void promoteLane(Lane lane) {
+        Lane previous = getStableLane();
+        setLanes(
+                lane,
+                listTentativeLanes().stream()
+                        .filter(other -> !other.equals(lane))
+                        .toList());
+        listener.onDiscard(previous);
+        discardBeforeStableFrontier();
+    }
+
+    /** Keeps new lanes from reading the input before {@code end}, which has exhausted a tentative lane's memory or made it fail. */
+    void suspendForks(long end) {
+        failedStepEnd = Math.max(failedStepEnd, end);
+    }
+
+    void discardLane(Lane lane) {
+        lanes = lanes.stream().filter(other -> !other.equals(lane)).toList();
+        listener.onDiscard(lane);
+    }
+
+    /** Applies a change of the stream indexes. */
+    void renumberStreams(UnaryOperator<BitSet> mapping) {
+        readInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
+        overdueInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
+        lanes.forEach(lane -> lane.renumberStreams(mapping));
+    }
+
+    /** Forks at most one lane, and returns whether it did. Each lane that has a step must have left {@link Lane.State#BLOCKED}. */
+    boolean tryForkLane(long nowNanos) {
+        long end = Timestamps.END;
+        for (Lane parent : lanes.reversed()) {
+            boolean isForemost = parent.equals(getForemostLane());
+            long minStart =
+                    parent.getCursor() < failedStepEnd ? Timestamps.add(failedStepEnd, lookback) : Timestamps.BEGINNING;
+            List<StreamSpans.Run> due = overdueInput.listRuns(Math.max(parent.getFrontier(), minStart), end);
+            end = parent.getFrontier();
+            if (due.isEmpty()) {
+                lastCurrentNanos = isForemost ? nowNanos : lastCurrentNanos;
+            } else if (isForemost || nowNanos >= nextTrailingForkNanos) {
+                Fork fork =
+                        planFork(parent, due.getFirst().from(), due.getLast().to(), nowNanos);
+                if (fork != null && tryAddChild(parent, fork, nowNanos)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns null if {@code parent} itself is about to read the overdue input in {@code [dueFrom, dueEnd)}. */
+    private @Nullable Fork planFork(Lane parent, long dueFrom, long dueEnd, long nowNanos) {
+        boolean isForemost = parent.equals(getForemostLane());
+        long horizonEnd = Timestamps.add(parent.getFrontier(), HORIZON);
+        if (dueFrom > horizonEnd) {
+            return createFork(parent, dueFrom, Math.min(lookback, HORIZON), dueEnd);
+        }
+        if (isForemost && dueEnd > horizonEnd && nowNanos - lastCurrentNanos > HORIZON && lookback < HORIZON) {
+            return createFork(parent, dueEnd, lookback, dueEnd);
+        }
+        if (!isWaitingForInput(parent)) {
+            return null;
+        }
+        boolean continuesOutput = isForemost && parent.getCursor() >= failedStepEnd;
+        return createFork(parent, continuesOutput ? parent.getFrontier() : dueFrom, lookback, dueEnd);
+    }
+
+    private boolean isWaitingForInput(Lane lane) {
+        if (!lane.isBetweenSteps() || lane.equals(getStableLane())) {
+            return lane.isBetweenSteps();
+        }
+        return lane.getCursor() >= lane.getDueEnd()
+                && !StreamSets.isSubset(
+                        input.findCoverage(lane.getCursor(), lane.getCursor() + 1)
+                                .unbuffered(),
+                        lane.getOmittedStreams());
+    }
+
+    private Fork createFork(Lane parent, long outputFrom, long warmUpDuration, long dueEnd) {
+        return new Fork(
+                Math.max(parent.getCursor(), Timestamps.subtract(outputFrom, warmUpDuration)),
+                outputFrom,
+                dueEnd,
+                Timestamps.subtract(outputFrom, lookback) > parent.getCursor());
+    }
+
+    private boolean tryAddChild(Lane parent, Fork fork, long nowNanos) {
+        Lane child = parent.createChild(nextLaneNumber, fork, input.getStreams(), nowNanos);
+        if (!listener.tryFork(parent, child, fork)) {
+            return false;
+        }
+        nextLaneNumber++;
+        if (parent.equals(getForemostLane())) {
+            lastCurrentNanos = nowNanos;
+        } else {
+            chargeTrailingFork(Timestamps.subtract(fork.dueEnd(), fork.start()), nowNanos);
+        }
+        List<Lane> tentativeLanes = new ArrayList<>(listTentativeLanes());
+        tentativeLanes.add(child);
+        setLanes(getStableLane(), tentativeLanes);
+        if (tentativeLanes.size() > MAX_TENTATIVE_LANE_COUNT) {
+            discardLane(selectEvictedLane(child, nowNanos));
+        }
+        return true;
+    }
+
+    /** A token bucket of {@link #HORIZON}: forks may repeat input at the rate that the existing lanes leave unused. */
+    private void chargeTrailingFork(long distance, long nowNanos) {
+        long rate = Math.max(1, MAX_TENTATIVE_LANE_COUNT - listTentativeLanes().size());
+        nextTrailingForkNanos =
+                Math.max(nextTrailingForkNanos, nowNanos - HORIZON) + Math.clamp(distance, 0, HORIZON) / rate;
+    }
+
+    /** Prefers a lane that has been blocked beyond the horizon, and then the one that is nearest to its predecessor. */
+    private Lane selectEvictedLane(Lane child, long nowNanos) {
+        Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(
+                        index -> nowNanos - lanes.get(index).getLastStepNanos() <= HORIZON)
+                .thenComparingDouble(index -> (double) lanes.get(index).getFrontier()
+                        - (double) lanes.get(index - 1).getFrontier());
+        return lanes.get(IntStream.range(1, lanes.size() - 1)
+                .filter(index -> !lanes.get(index).equals(child))
+                .boxed()
+                .min(order)
+                .orElseThrow());
+    }
+
+    /** A lane that has skipped input ends once it has read its due input, and a lane with its history reads the same streams. */
+    private static boolean canReplace(Lane lane, Lane other) {
+        return lane.hasAllInputOf(other)
+                || (other.hasSkippedInput()
+                        && !lane.hasSkippedInput()
+                        && other.getCursor() >= other.getDueEnd()
+                        && StreamSets.isSubset(lane.getOmittedStreams(), other.getOmittedStreams()));
+    }
+
+    private void discardBeforeStableFrontier() {
+        long frontier = getStableLane().getFrontier();
+        readInput.removeBefore(frontier);
+        overdueInput.removeBefore(frontier);
+        for (Lane lane : listTentativeLanes()) {
+            if (lane.getFrontier() <= frontier) {
+                discardLane(lane);
+            }
+        }
+    }
+
+    private List<Lane> listTentativeLanes() {
+        return lanes.subList(1, lanes.size());
+    }
+
+    private void setLanes(Lane stableLane, List<Lane> tentativeLanes) {
+        List<Lane> sortedLanes = new ArrayList<>(tentativeLanes);
+        sortedLanes.sort(LANE_ORDER);
+        sortedLanes.addFirst(stableLane);
+        lanes = List.copyOf(sortedLanes);
+    }
+}

@@ -1,0 +1,10 @@
+package org.australis.dataflow.head;
+
+import java.util.BitSet;
+
+/**
+ * The next step of a lane: it reads all but {@code absentStreams} from {@code from} on. It may end before {@code limit}.
+ *
+ * @param isLast whether the lane will wait for input at {@code limit}
+ */
+record StepPlan(long from, long limit, BitSet absentStreams, boolean isLast) {}

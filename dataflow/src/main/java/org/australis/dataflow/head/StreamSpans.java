@@ -1,0 +1,115 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable set of pairs of a stream and a timestamp. Its size grows with the number of times at which the streams change. */
+final class StreamSpans {
+    /** The set has exactly {@code streams} at each time of {@code [from, to)}. */
+    record Run(BitSet streams, long from, long to) {}
+
+    /** Adjacent values differ, the first is not empty, and the last is. */
+    private final TreeMap<Long, BitSet> streamsByStart = new TreeMap<>();
+
+    boolean isEmpty() {
+        return streamsByStart.isEmpty();
+    }
+
+    StreamSpans createCopy() {
+        StreamSpans copy = new StreamSpans();
+        copy.streamsByStart.putAll(streamsByStart);
+        return copy;
+    }
+
+    void addSpan(BitSet streams, long from, long to) {
+        if (!streams.isEmpty()) {
+            updateSpan(from, to, current -> StreamSets.computeUnion(current, streams));
+        }
+    }
+
+    void removeSpan(BitSet streams, long from, long to) {
+        if (!isEmpty() && !streams.isEmpty()) {
+            updateSpan(from, to, current -> StreamSets.computeDifference(current, streams));
+        }
+    }
+
+    void removeBefore(long time) {
+        if (!isEmpty() && streamsByStart.firstKey() < time) {
+            updateSpan(Timestamps.BEGINNING, time, _ -> StreamSets.EMPTY);
+        }
+    }
+
+    /** Replaces the streams at each time of {@code [from, to)} by their image under {@code function}. */
+    void updateSpan(long from, long to, UnaryOperator<BitSet> function) {
+        if (from >= to) {
+            return;
+        }
+        BitSet previous = getStreams(streamsByStart.lowerEntry(from));
+        streamsByStart.put(to, getStreams(streamsByStart.floorEntry(to)));
+        streamsByStart.putIfAbsent(from, previous);
+        Iterator<Map.Entry<Long, BitSet>> entries =
+                streamsByStart.subMap(from, true, to, true).entrySet().iterator();
+        while (entries.hasNext()) {
+            Map.Entry<Long, BitSet> entry = entries.next();
+            BitSet streams = entry.getKey() < to ? function.apply(entry.getValue()) : entry.getValue();
+            if (streams.equals(previous)) {
+                entries.remove();
+            } else {
+                entry.setValue(streams);
+            }
+            previous = streams;
+        }
+    }
+
+    /** Returns the non-empty runs, cut to {@code [from, to)}, in time order. */
+    List<Run> listRuns(long from, long to) {
+        if (isEmpty() || from >= to) {
+            return List.of();
+        }
+        List<Run> runs = new ArrayList<>();
+        long start = from;
+        BitSet streams = getStreams(streamsByStart.floorEntry(from));
+        for (Map.Entry<Long, BitSet> next :
+                streamsByStart.subMap(from, false, to, false).entrySet()) {
+            if (!streams.isEmpty()) {
+                runs.add(new Run(streams, start, next.getKey()));
+            }
+            start = next.getKey();
+            streams = next.getValue();
+        }
+        if (!streams.isEmpty()) {
+            runs.add(new Run(streams, start, to));
+        }
+        return runs;
+    }
+
+    /** Returns whether {@code other} has all elements of this set in {@code [from, to)}. */
+    boolean isSubsetOf(StreamSpans other, long from, long to) {
+        StreamSpans difference = createCopy();
+        other.listRuns(from, to).forEach(run -> difference.removeSpan(run.streams(), run.from(), run.to()));
+        return difference.listRuns(from, to).isEmpty();
+    }
+
+    /** Unites the oldest runs until about {@code maxRunCount} remain, which adds elements. */
+    void limitRunCount(int maxRunCount) {
+        while (streamsByStart.size() > maxRunCount) {
+            Map.Entry<Long, BitSet> first = streamsByStart.firstEntry();
+            Map.Entry<Long, BitSet> second = streamsByStart.higherEntry(first.getKey());
+            addSpan(
+                    StreamSets.computeUnion(first.getValue(), second.getValue()),
+                    first.getKey(),
+                    streamsByStart.higherKey(second.getKey()));
+        }
+    }
+
+    private static BitSet getStreams(Map.@Nullable Entry<Long, BitSet> entry) {
+        return entry == null ? StreamSets.EMPTY : entry.getValue();
+    }
+}
