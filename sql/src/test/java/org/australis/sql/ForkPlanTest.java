@@ -99,7 +99,7 @@ class ForkPlanTest {
                 scan 1: all streams; lookback: 199999999ns; output keys: k
                   WindowAggregate PARTIAL; time: ts; size: 200ms; delay: -1ns; keys: k, site; aggregates: COUNT(*), SUM(x)
                     Calc select: ts, k, site, x
-                      Input table a""");
+                      Input table a; selection: ts, site, k, x of all rows""");
         assertThat(PlanDescriber.describeStage(plan, 0)).contains(FORK_LINE);
     }
 
@@ -137,7 +137,7 @@ class ForkPlanTest {
         assertThat(String.join("\n", PlanDescriber.describeScan(plan, 0))).isEqualTo("""
                 scan 1: streams where site = 1 OR site = 2; lookback: 0s
                   Calc select: ts, site, k, tag; where: k > 0 AND (site = 1 OR site = 2)
-                    Input table a""");
+                    Input table a; selection: ts, site, k, tag of rows where site >= 1 AND site <= 2 AND k >= 1""");
     }
 
     @Test

@@ -46,8 +46,16 @@ final class InlineTables {
         return this;
     }
 
+    Batch getRows(String tableName) {
+        return rowsByTable.get(tableName);
+    }
+
+    QueryPlan planQuery(String select) {
+        return QueryPlanner.plan(SqlText.of(select), catalog, new PlannerOptions(Placement.FUSED, 1));
+    }
+
     List<String> runQuery(String select) {
-        QueryPlan plan = QueryPlanner.plan(SqlText.of(select), catalog, new PlannerOptions(Placement.FUSED, 1));
+        QueryPlan plan = planQuery(select);
         LocalQuery query = new LocalQuery(plan, new PipelineOptions(Timestamps.BEGINNING, rowsByTable, Long.MAX_VALUE));
         rowsByTable.forEach(query::accept);
         Batch result = query.advance(Timestamps.END);

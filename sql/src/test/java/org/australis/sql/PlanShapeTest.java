@@ -40,7 +40,7 @@ class PlanShapeTest {
                 scan 1: streams where site = 3; lookback: 999999999ns; output keys: site, k
                   WindowAggregate PARTIAL; time: ts; size: 5s; slide: 2s; delay: -1ns; keys: site, k; aggregates: SUM(x)
                     Calc select: ts, site, k, x; where: x > 1.0 AND site = 3
-                      Input table a
+                      Input table a; selection: ts, site, k, x of rows where site = 3 AND x > 1.0
                 stage 1: partitions: 4; lookback: 4s
                   Calc select: k, SUM(x); where: SUM(x) > 2.0
                     WindowAggregate FINAL; time: pane_start; size: 5s; slide: 2s; delay: -1ns; keys: site, k; aggregates: SUM(x)

@@ -14,12 +14,14 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
+import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
+import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
@@ -72,6 +74,7 @@ final class QueryVerifier implements AutoCloseable {
     int verifyRows(String select, List<String> expected) {
         Set<Long> digests = new HashSet<>();
         Set<Long> startDigests = new HashSet<>();
+        Set<PlanNode> verifiedScans = new HashSet<>();
         long start = shape.drawTime(new SplittableRandom(select.hashCode()), 1);
         for (Placement placement : List.of(Placement.FUSED, Placement.STAGED)) {
             for (int parallelism : List.of(1, 3)) {
@@ -79,6 +82,11 @@ final class QueryVerifier implements AutoCloseable {
                 String description = select + "\n" + String.join("\n", PlanDescriber.describePlan(plan));
                 assertThat(Json.decode(Json.encode(plan), QueryPlan.class)).isEqualTo(plan);
                 verifyStructure(plan);
+                for (QueryPlan.Scan scan : plan.scans()) {
+                    if (verifiedScans.add(scan.root())) {
+                        verifySelection(scan, rowsByTable.get(scan.table()), options, description);
+                    }
+                }
                 Batch result = runQuery(plan);
                 if (digests.add(RowHash.computeDigest(result))) {
                     assertThat(DuckDbOracle.formatRows(plan.schema(), result))
@@ -181,6 +189,24 @@ final class QueryVerifier implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Checks that a scan has equal output and error counts on {@code rows} and on its selection of them. Returns the error count. */
+    static long verifySelection(QueryPlan.Scan scan, Batch rows, PipelineOptions options, String description) {
+        Selection selection = ScanSelections.deriveSelection(scan);
+        PipelineFactory factory = PipelineCompiler.compile(scan.root(), options);
+        Pipeline complete = factory.create();
+        Pipeline selected = factory.create();
+        complete.accept(0, rows);
+        selected.accept(0, selection.restoreColumns(selection.selectRows(rows), scan.findTableSchema()));
+        Batch expected = complete.advance(Timestamps.END);
+        assertThat(computeDigests(scan, selected.advance(Timestamps.END), expected))
+                .as("output over %s:%n%s", selection, description)
+                .isEqualTo(computeDigests(scan, expected, expected));
+        assertThat(selected.getErrorCount())
+                .as("errors over %s:%n%s", selection, description)
+                .isEqualTo(complete.getErrorCount());
+        return complete.getErrorCount();
     }
 
     private static void verifyStructure(QueryPlan plan) {

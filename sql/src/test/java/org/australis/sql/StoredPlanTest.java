@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.schema.Schema;
+import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.core.wire.Json;
@@ -18,6 +19,7 @@ import org.australis.core.wire.WireReader;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
+import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.catalog.MemoryCatalog;
@@ -59,7 +61,9 @@ class StoredPlanTest {
 
         Pipeline scan = restorePipeline(query.plan().scans().getFirst().root(), query.scanCheckpoint());
         Pipeline stage = restorePipeline(query.plan().stages().getFirst().root(), query.stageCheckpoint());
-        scan.accept(0, row.buildWithTimeColumn(0));
+        Selection selection =
+                ScanSelections.deriveSelection(query.plan().scans().getFirst());
+        scan.accept(0, selection.restoreColumns(selection.selectRows(row.buildWithTimeColumn(0)), table));
         stage.accept(0, scan.advance(Timestamps.END));
         Batch output = stage.advance(Timestamps.END);
 

@@ -12,6 +12,7 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The streams that a query reads. They are a function of the catalog alone; see docs/ingest.md#streams.
@@ -78,23 +79,22 @@ public record QueryStreams(List<Scan> scans) {
 
     /** Returns which streams a scan may read. A recomputation omits those created after its version had released its input. */
     public static Predicate<String> createNameFilter(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
+        Set<String> names = findEligibleNames(snapshot, query, scanIndex);
+        return name -> names == null || names.contains(name);
+    }
+
+    /** Returns the names that pass {@link #createNameFilter}, or null if every name does. */
+    public static @Nullable Set<String> findEligibleNames(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
         RecordEndEntry recordEnd = query.isRepair() && !query.continuesFailedVersion()
                 ? RecordEndEntry.findByVersionId(snapshot, query.parseRepairedVersionId())
                 : null;
         if (recordEnd == null) {
-            return _ -> true;
+            return null;
         }
-        Set<String> names =
-                snapshot
-                        .get(
-                                TableEntry.KIND,
-                                query.plan().scans().get(scanIndex).table())
-                        .streams()
-                        .stream()
-                        .limit(recordEnd.streamCounts().get(scanIndex))
-                        .map(TableEntry.Stream::name)
-                        .collect(Collectors.toSet());
-        return names::contains;
+        return snapshot.get(TableEntry.KIND, query.plan().scans().get(scanIndex).table()).streams().stream()
+                .limit(recordEnd.streamCounts().get(scanIndex))
+                .map(TableEntry.Stream::name)
+                .collect(Collectors.toSet());
     }
 
     public static StreamMatcher compileMatcher(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {

@@ -28,12 +28,14 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
+import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.lane.FragmentProgram;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
+import org.australis.engine.ScanSelections;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.LineageRole;
 import org.australis.engine.plan.QueryPlan;
@@ -54,6 +56,7 @@ public final class DeployedQuery {
     private final Capacities capacities;
 
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
+    private final Map<Integer, Selection> selections = new HashMap<>();
     private QueryEntry entry;
     private QueryFailures failures;
     private @Nullable DrainEntry drain;
@@ -286,6 +289,15 @@ public final class DeployedQuery {
 
     public boolean matchesStream(int scan, TableEntry.Stream stream) {
         return getMatcher(scan).matches(stream.name(), stream.site());
+    }
+
+    /** Returns the streams, columns and rows that a scan needs. */
+    public Selection getSelection(int scan) {
+        return selections
+                .computeIfAbsent(
+                        scan,
+                        _ -> ScanSelections.deriveSelection(entry.plan().scans().get(scan)))
+                .withStreams(QueryStreams.findEligibleNames(catalog.getSnapshot(), entry, scan));
     }
 
     private StreamMatcher getMatcher(int scan) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.PhysicalType;
+import org.australis.core.selection.RangeFilter;
 import org.australis.engine.expression.function.Astronomy;
 import org.australis.engine.expression.function.LikePattern;
 import org.australis.engine.expression.function.TextFunctions;
@@ -68,13 +69,29 @@ public final class CompiledCondition {
         return compileConjunction(conditions, leftColumnCount, Kernel.Loop.PAIRS);
     }
 
-    private static CompiledCondition compileConjunction(
-            List<Expression> conditions, int leftColumnCount, Kernel.Loop loop) {
+    /**
+     * Returns a filter whose rejected rows neither satisfy {@code predicate} nor count an error in it. Only the conjuncts of the
+     * first {@link Tier} give ranges, and only for columns before index {@code columnCount}.
+     */
+    public static RangeFilter deriveRangeFilter(Expression predicate, int columnCount) {
+        return lowerConjuncts(List.of(predicate), Integer.MAX_VALUE).stream()
+                .filter(term -> classifyTerm(term) == Tier.REORDERABLE)
+                .map(new RangeAnalysis(columnCount)::deriveFilter)
+                .reduce(RangeFilter.ALL_ROWS, RangeFilter::intersect);
+    }
+
+    private static List<Term> lowerConjuncts(List<Expression> conditions, int leftColumnCount) {
         ExpressionLowering lowering = new ExpressionLowering(leftColumnCount);
         List<Term> conjuncts = new ArrayList<>();
         for (Expression condition : conditions) {
             addConjuncts(CastLowering.coerce(lowering.lowerExpression(condition), DataType.BOOLEAN), conjuncts);
         }
+        return conjuncts;
+    }
+
+    private static CompiledCondition compileConjunction(
+            List<Expression> conditions, int leftColumnCount, Kernel.Loop loop) {
+        List<Term> conjuncts = lowerConjuncts(conditions, leftColumnCount);
         List<Conjunct> compiled = new ArrayList<>();
         while (!conjuncts.isEmpty()) {
             Term term = conjuncts.removeFirst();

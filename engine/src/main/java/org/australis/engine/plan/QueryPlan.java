@@ -38,6 +38,11 @@ public record QueryPlan(
         return hasVersions ? Timestamps.BEGINNING : Timestamps.subtract(queryStart, startLookback);
     }
 
+    /** Returns whether one fragment reads all scans and produces the result. */
+    public boolean hasSingleFragment() {
+        return stages.size() == 1;
+    }
+
     /** Returns whether a step is a stage with a {@link PlanNode.TemporalJoin}, or a scan that only right sides of such joins read. */
     public boolean readsVersions(StageInput step) {
         if (!step.scan()) {
@@ -96,7 +101,15 @@ public record QueryPlan(
      */
     public record Scan(
             String table, @Nullable Expression streamPredicate, PlanNode root, long lookback, List<Integer> outputKeys)
-            implements Step {}
+            implements Step {
+        public Schema findTableSchema() {
+            PlanNode leaf = root;
+            while (!leaf.inputs().isEmpty()) {
+                leaf = leaf.inputs().getFirst();
+            }
+            return leaf.schema();
+        }
+    }
 
     /**
      * A part of a query that runs as {@code partitionCount} fragments.

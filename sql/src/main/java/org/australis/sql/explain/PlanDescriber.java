@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
+import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Forks;
 import org.australis.engine.plan.Monotonicity;
@@ -36,15 +38,16 @@ public final class PlanDescriber {
     /** Returns a heading, then one indented line per operator. */
     public static List<String> describeScan(QueryPlan plan, int index) {
         QueryPlan.Scan scan = plan.scans().get(index);
-        PlanNode leaf = scan.root();
-        while (!leaf.inputs().isEmpty()) {
-            leaf = leaf.inputs().getFirst();
-        }
+        Schema table = scan.findTableSchema();
         Expression predicate = scan.streamPredicate();
         String streams = predicate == null
                 ? "all streams"
-                : "streams where " + ExpressionFormatter.formatExpression(predicate, leaf.schema());
-        return describeStep("scan " + (index + 1) + ": " + streams, scan, List.of("table " + scan.table()));
+                : "streams where " + ExpressionFormatter.formatExpression(predicate, table);
+        String selection = SelectionFormatter.formatSelection(ScanSelections.deriveSelection(scan), table);
+        return describeStep(
+                "scan " + (index + 1) + ": " + streams,
+                scan,
+                List.of("table " + scan.table() + "; selection: " + selection));
     }
 
     /** Returns a heading, then one indented line per operator. */
