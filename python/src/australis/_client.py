@@ -134,12 +134,8 @@ class Client:
     ) -> pd.DataFrame:
         """Return the stable record of `[start, until)`, and wait for it. `until` defaults to the stable frontier."""
         description = self.describe_query(query)
-        start_time = convert_to_nanoseconds(start, BEGINNING)
-        if until is None:
-            end = fetch_stable_frontier(self._transport, query)
-        else:
-            end = convert_to_nanoseconds(until, END)
-        return read_stable_frame(self._transport, description, start_time, end)
+        end = fetch_stable_frontier(self._transport, query) if until is None else convert_to_nanoseconds(until, END)
+        return read_stable_frame(self._transport, description, convert_to_nanoseconds(start, BEGINNING), end)
 
     def read_astropy_table(
         self, query: str, *, start: TimeLike | None = None, until: TimeLike | None = None

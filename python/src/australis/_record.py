@@ -25,7 +25,7 @@ def fetch_stable_frontier(transport: Transport, query: str) -> int:
         if not status.get("record_reachable", reaches_record(status)):
             raise AustralisError(
                 "unavailable",
-                f"no replica with the whole record of query {query!r} is reachable; it may continue after "
+                f"no replica of the record of query {query!r} is reachable and current; the record may continue after "
                 f"{status['stable_frontier'] or 'its start'}. Pass until to read the rows before that time",
             )
 
