@@ -16,6 +16,10 @@ begin with the stored one and to equal an offline run. It and `test_released_dat
 The archive of cc10a336 also has a failed query, and a log with a stream that the catalog refused. The test replaces that query and adds
 streams to both logs. Only a release up to cc10a336 logs a refused stream, and only if a query reads the table.
 
+The archive of 8c515bd9 adds a staged query with `parallelism = 3` and the agent's state files. Its cluster was stopped while r02 was
+cut off and held uncommitted rows. It omits each node's identity file, which names its own inode: with it, an extracted archive is a
+restored copy, whereas an upgrade keeps its files. The generator no longer creates the refused stream.
+
 ## Proving that checkpoints are restored
 
 A node that cannot read a checkpoint discards it and recomputes from the ingest logs, so equal results prove nothing.
@@ -34,4 +38,4 @@ pane's length. The one-minute windows therefore read a `THROTTLE` view, which mo
 
 ## Not covered
 
-A Raft snapshot, TLS certificates and created tokens, a versioned table, and a query with `parallelism`.
+A Raft snapshot, TLS certificates and created tokens, and a versioned table.

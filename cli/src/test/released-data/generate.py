@@ -6,13 +6,15 @@
 It takes about four minutes. The archive has these entries:
 
     cluster/     A stopped cluster without credentials, and in `spool` the unacknowledged rows of a killed ingest.
+                 From 8c515bd9 on, it was stopped while r02 was cut off and held uncommitted rows, and `boundaries` has
+                 the state files of that ingest.
     input/       All rows of each table, as TABLE.csv.
     remaining/   The rows of `detections` that no source has read, as STREAM.csv, and `notices.csv`.
     offline.sql  The script for `australis run` whose results equal the final records.
     records/     The stable record of each query at the time of the stop.
     alerts/      The Java and Python states of the query `bright_rows`, and the changes that each has delivered.
-    failed.csv   The record of the failed query `pairs`. A log of its table `bursts` has a refused stream.
-                 Not in b29907f.
+    failed.csv   The record of the failed query `pairs`. Not in b29907f. In cc10a336, a log of its table `bursts` has
+                 a refused stream.
 
 The ingest logs of `detections` are trimmed past the start of the open state, so only a restored checkpoint gives the
 correct results. The logs of `notices` are complete, and include a sealed chunk.
@@ -38,6 +40,7 @@ START_TIME = datetime(2020, 1, 1, tzinfo=UTC)
 REPLACEMENT_MS = 22_000
 TRIMMED_MS = 40_000
 CHECKPOINT_MS = 52_000
+UNCOMMITTED_MS = 54_000
 ACKNOWLEDGED_MS = 55_000
 SPOOLED_BOUNDARY_MS = 57_000
 SPOOLED_MS = 59_000
@@ -95,6 +98,13 @@ QUERIES = {
                         GROUP BY window_start, window_end, window_time, sky_cell)
         SELECT window_end, SUM(row_count) AS row_count, MAX(row_count) AS max_row_count
         FROM TABLE(TUMBLE(TABLE counts, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, window_end""",
+    "partitioned": """WITH (placement = 'staged', parallelism = 3) AS
+        WITH counts AS (SELECT window_time AS ts, sky_cell, site, COUNT(*) AS row_count
+                        FROM TABLE(HOP(TABLE detections, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '20' SECOND))
+                        GROUP BY window_start, window_end, window_time, sky_cell, site)
+        SELECT window_end, site, SUM(row_count) AS row_count, MAX(row_count) AS max_row_count
+        FROM TABLE(TUMBLE(TABLE counts, DESCRIPTOR(ts), INTERVAL '40' SECOND))
+        GROUP BY window_start, window_end, site""",
 }
 REPLACED_QUERY = """QUERY replaced AS SELECT window_end, {version} AS version, COUNT(*) AS row_count
     FROM TABLE(TUMBLE(TABLE detections, DESCRIPTOR(ts), INTERVAL '10' SECOND)) GROUP BY window_start, window_end"""
@@ -196,28 +206,9 @@ class Generator:
             SCHEMA + queries + "CREATE " + REPLACED_QUERY.format(version=version)
         )
 
-    def create_refused_stream(self) -> None:
-        """Creates one name in two regions at once, so that both logs have it and the catalog refuses one."""
-        with self.australis.connect(self.cluster_directory, token=self.read_admin_token()) as client:
-            client.execute_sql(BURST_SCHEMA + FAILING_QUERY)
-            for stream in ("first", "second"):
-                client.open_writer("bursts", stream).send_boundary(format_time(0))
-            time.sleep(3)
-            statement = "CREATE STREAM 'duplicate' INTO bursts WITH (region = '{}')"
-            with ThreadPoolExecutor() as executor:
-                results = [executor.submit(client.execute_sql, statement.format(name)) for name in ("r02", "r03")]
-        if sum(result.exception() is None for result in results) != 1:
-            raise RuntimeError("expected one of the two statements to be refused")
-        for region in ("r02", "r03"):
-            chunks = self.cluster_directory.glob(f"nodes/*/ingest/bursts@{region}/*/log/*.log")
-            if not any(b"duplicate" in chunk.read_bytes() for chunk in chunks):
-                raise RuntimeError(f"the log of {region} lacks the stream 'duplicate'; the statements did not overlap")
-
     def create_failed_query(self) -> None:
         """The pairs of the last timestamp exceed every memory quota."""
-        self.run_command(
-            "sql", "-e", "ALTER STREAM 'duplicate' INTO bursts CLOSE; ALTER STREAM 'second' INTO bursts CLOSE"
-        )
+        self.run_command("sql", "-e", f"{BURST_SCHEMA}{FAILING_QUERY}; ALTER STREAM 'second' INTO bursts CLOSE")
         with self.australis.connect(self.cluster_directory) as client:
             writer = client.open_writer("bursts", "first")
             rows = [{"ts": format_time(ms), "n": ms // 1000} for ms in range(0, BURST_MS, 1000)]
@@ -228,9 +219,6 @@ class Generator:
             writer.send_rows(rows, until=format_time(BURST_MS + 1))
         command = self.build_command("sql", "-e", "SHOW QUERIES")
         wait_until(lambda: b"failed" in subprocess.check_output(command), "the query 'pairs' has failed")
-
-    def read_admin_token(self) -> str:
-        return (self.cluster_directory / "admin.token").read_text().strip()
 
     def send_committed_rows(self) -> None:
         with self.australis.connect(self.cluster_directory) as client:
@@ -273,7 +261,7 @@ class Generator:
         directory.mkdir()
 
         log = directory / "java.jsonl"
-        command = self.build_command("subscribe", "bright_rows", "--state", directory / "java.state")
+        command = self.build_command("subscribe", "bright_rows", "--region", "r01", "--state", directory / "java.state")
         with log.open("w") as output, subprocess.Popen(command, stdout=output) as subscriber:
             try:
                 wait_until(lambda: log.read_text().count('"type":"new"') == alert_count, f"{alert_count} new alerts")
@@ -281,7 +269,7 @@ class Generator:
                 subscriber.terminate()
 
         changes: list[Row] = []
-        with self.australis.connect(self.cluster_directory) as client:
+        with self.australis.connect(self.cluster_directory, region="r01") as client:
             alerts = client.subscribe_alerts("bright_rows", state_file=directory / "python.state")
             while sum(change["type"] == "new" for change in changes) < alert_count:
                 alert = next(alerts)
@@ -289,10 +277,23 @@ class Generator:
             alerts.close()
         (directory / "python.jsonl").write_text(format_lines(changes))
 
+    def send_uncommitted_rows(self) -> None:
+        """The primary of r02 logs the rows, but reaches neither its other member nor the catalog."""
+        rows = select_rows(self.streams["detections", "2"], CHECKPOINT_MS, UNCOMMITTED_MS)
+        with self.australis.connect(self.cluster_directory, region="r02", timeout=3) as client:
+            writer = client.open_writer("detections", "2", start=format_time(CHECKPOINT_MS))
+            try:
+                writer.send_rows(rows, until=format_time(UNCOMMITTED_MS))
+            except self.australis.AustralisError as error:
+                if error.code != "unavailable":
+                    raise
+            else:
+                raise RuntimeError("expected no acknowledgement in r02 during the split")
+
     def stop_cluster_during_ingest(self) -> None:
         """Leaves in the spool a segment that is not acknowledged, and rows that no boundary has passed."""
         rows = self.streams["detections", "1"]
-        command = self.build_command("ingest", "detections", "--stream", "1", "--marker", "#end")
+        command = self.build_command("ingest", "detections", "--region", "r01", "--stream", "1", "--marker", "#end")
         with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as ingest:
 
             def write_rows(start_ms: int, end_ms: int, has_marker: bool) -> None:
@@ -300,8 +301,11 @@ class Generator:
                 print(format_lines(select_rows(rows, start_ms, end_ms)) + marker, end="", file=ingest.stdin, flush=True)
 
             try:
+                self.run_command("cluster", "split", "r01,r03", "r02")
                 write_rows(CHECKPOINT_MS, ACKNOWLEDGED_MS, has_marker=True)
                 self.record_alerts()
+                self.send_uncommitted_rows()
+                time.sleep(CHECKPOINT_INTERVAL_SECONDS)
                 self.run_command("cluster", "down")
                 write_rows(ACKNOWLEDGED_MS, SPOOLED_BOUNDARY_MS, has_marker=True)
                 write_rows(SPOOLED_BOUNDARY_MS, SPOOLED_MS, has_marker=False)
@@ -311,8 +315,11 @@ class Generator:
 
     def delete_transient_files(self) -> None:
         """`cluster up` creates new credentials, and chooses new ports."""
+        # An upgrade keeps its files. With these, which name their own inodes, the extracted archive would be a restore.
+        for path in list(self.cluster_directory.glob("nodes/*/identity/*")):
+            path.unlink()
         for path in self.cluster_directory.iterdir():
-            if path.name not in ("nodes", "spool", "cluster.yaml", "local-cluster.json"):
+            if path.name not in ("nodes", "spool", "boundaries", "cluster.yaml", "local-cluster.json"):
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
@@ -320,10 +327,9 @@ def main(checkout: Path, archive: Path) -> None:
     with tempfile.TemporaryDirectory() as directory:
         generator = Generator(checkout, Path(directory))
         generator.write_inputs()
-        generator.run_command("cluster", "up", "--regions", "3", "--nodes-per-region", "1", "--wan", "off")
+        generator.run_command("cluster", "up", "--regions", "3", "--nodes-per-region", "1")
         try:
             generator.create_queries()
-            generator.create_refused_stream()
             generator.create_failed_query()
             generator.send_committed_rows()
             generator.wait_for_checkpoints()

@@ -14,11 +14,11 @@ import java.util.stream.Stream;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.wan.WanProfile;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts node processes on the data that each release has stored, and continues from it. src/test/released-data/generate.py
@@ -66,9 +66,10 @@ class ReleasedDataTest {
         }
     }
 
-    @Test
-    void continuesAFailedQueryAndALogWithARefusedStream() throws IOException {
-        extractArchive(ARCHIVE_DIRECTORY.resolve("cc10a336.zip"));
+    @ParameterizedTest
+    @ValueSource(strings = {"cc10a336.zip", "8c515bd9.zip"})
+    void continuesAFailedQueryAndALogWithARefusedStream(String archiveName) throws IOException {
+        extractArchive(ARCHIVE_DIRECTORY.resolve(archiveName));
         try (var _ = LocalCluster.start(directory.resolve("cluster"), new LocalClusterOptions(3, 1, WanProfile.OFF))) {
             assertThat(runCommand("sql", "-e", "SHOW QUERIES").assertSuccess().output())
                     .containsPattern("pairs.*failed");
