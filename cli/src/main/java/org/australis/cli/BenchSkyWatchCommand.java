@@ -60,6 +60,14 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
     @Option(names = "--nodes-per-region", paramLabel = "M", description = "Default: 25.")
     int nodesPerRegion = 25;
 
+    @Option(
+            names = "--query-regions",
+            paramLabel = "REGION",
+            split = ",",
+            description =
+                    "Give every query a chain in these regions, and a site_cluster query also in its own. Default: the cluster chooses.")
+    List<String> queryRegions = new ArrayList<>();
+
     @Mixin
     NodeProcessOptions processOptions = new NodeProcessOptions();
 
@@ -301,7 +309,9 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 workload.seed,
                 workload.rate,
                 processOptions.createClusterOptions(regionCount, regionNodeCount, WanProfile.RING),
-                SkyWatchWorkload.listQueries(regionCount, workload.queryPattern),
+                SkyWatchWorkload.listQueries(regionCount, workload.queryPattern).stream()
+                        .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))
+                        .toList(),
                 ramp,
                 warmup,
                 faultDuration != null ? faultDuration : scenario.getDefaultFaultDuration(),

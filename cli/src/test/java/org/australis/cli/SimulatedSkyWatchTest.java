@@ -12,9 +12,11 @@ import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.Scenario;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requires the benchmark's gate and every promise. In virtual time, no bound depends on the machine. */
 class SimulatedSkyWatchTest {
@@ -26,12 +28,27 @@ class SimulatedSkyWatchTest {
     @ParameterizedTest
     @CsvSource({"REGION_SPLIT, 8", "STORM, 8", "UPLINK, 8", "RESTART_ALL, 5", "ROLLING_RESTART, 1"})
     void scenarioKeepsEveryPromise(Scenario scenario, int faultSeconds) throws Exception {
+        runScenario(scenario, faultSeconds, List.of());
+    }
+
+    @Test
+    @ExpectedToFail("a staged or scattered chain leaves its named region")
+    void queryRegionsGiveEverySubscriberAChainInAStorm() throws Exception {
+        BenchmarkReport report = runScenario(Scenario.STORM, 8, List.of("r01", "r02"));
+
+        assertThat(report.formatFigure("subscriptions_without_chain_count")).isEqualTo("0");
+    }
+
+    private BenchmarkReport runScenario(Scenario scenario, int faultSeconds, List<String> queryRegions)
+            throws Exception {
         RunOptions options = new RunOptions(
                 scenario,
                 1,
                 3000,
                 new LocalClusterOptions(REGION_COUNT, 2, WanProfile.RING),
-                SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("_00|alert_01")),
+                SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("_00|alert_01")).stream()
+                        .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))
+                        .toList(),
                 Duration.ZERO,
                 Duration.ofSeconds(4),
                 Duration.ofSeconds(faultSeconds),
@@ -43,5 +60,6 @@ class SimulatedSkyWatchTest {
 
         assertThat(report.hasPassed()).as(report::formatText).isTrue();
         assertThat(report.formatFigure("required_row_count")).asLong().isPositive();
+        return report;
     }
 }

@@ -101,7 +101,7 @@ public final class DeployedBenchmark {
                         options.cluster().regionCount(),
                         options.queries().size(),
                         options.queries().stream()
-                                .map(SkyWatchQuery::name)
+                                .map(SkyWatchQuery::sql)
                                 .toList()
                                 .hashCode(),
                         startSeconds,

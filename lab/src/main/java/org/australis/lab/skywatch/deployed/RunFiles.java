@@ -35,7 +35,7 @@ import org.australis.core.wire.Json;
  * parameters, so that a file of another run is refused.
  */
 record RunFiles(Path directory, String parameters) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String SUFFIX = ".jsonl.gz";
     private static final ObjectMapper MAPPER = Json.MAPPER
             .copy()

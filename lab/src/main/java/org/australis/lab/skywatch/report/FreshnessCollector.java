@@ -80,7 +80,9 @@ final class FreshnessCollector {
                 return;
             }
             statistics.requiredRowCount++;
-            statistics.maxLatencyNanos = Math.max(statistics.maxLatencyNanos, latency);
+            int phaseIndex = findPhase(dueTime).ordinal();
+            statistics.maxLatencyNanosByPhase[phaseIndex] =
+                    Math.max(statistics.maxLatencyNanosByPhase[phaseIndex], latency);
             HistogramSeries series = query.scattered() ? statistics.scatteredAlertLatencies : statistics.alertLatencies;
             Span faultSpan = run.faultSpan();
             // The percentiles end with the last correction of any subscription, which may be checked in another
@@ -119,6 +121,7 @@ final class FreshnessCollector {
                 return;
             }
             statistics.requiredRowCount += violation.kind() == Violation.Kind.MISSING ? 1 : 0;
+            statistics.violationCountsByPhase[findPhase(violation.dueTime()).ordinal()]++;
             statistics.overloadViolationCount += isOverloaded(violation.dueTime()) ? 1 : 0;
         }
 
@@ -131,6 +134,14 @@ final class FreshnessCollector {
             } else {
                 statistics.wrongValueCount++;
             }
+        }
+
+        private FaultPhase findPhase(long dueTime) {
+            if (run.options().scenario() == Scenario.HEALTHY
+                    || dueTime < run.faultSpan().from() - query.maxDelayNanos()) {
+                return FaultPhase.BEFORE_FAULT;
+            }
+            return dueTime < run.faultSpan().to() ? FaultPhase.DURING_FAULT : FaultPhase.AFTER_FAULT;
         }
 
         private boolean isOverloaded(long dueTime) {

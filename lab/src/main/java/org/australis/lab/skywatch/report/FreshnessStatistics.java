@@ -16,10 +16,13 @@ public final class FreshnessStatistics {
     final ViolationLog violations;
     final HistogramSeries alertLatencies = new HistogramSeries(new TreeMap<>());
     final HistogramSeries scatteredAlertLatencies = new HistogramSeries(new TreeMap<>());
+    /** The measured late and missing rows, by the ordinal of the {@link FaultPhase} in which they were due. */
+    final long[] violationCountsByPhase = new long[FaultPhase.values().length];
+
+    final long[] maxLatencyNanosByPhase = new long[FaultPhase.values().length];
     final Histogram healthyStableLatency = new Histogram(3);
     final Histogram scatteredHealthyStableLatency = new Histogram(3);
     TentativeAccuracy accuracy = TentativeAccuracy.EMPTY;
-    long maxLatencyNanos;
     long requiredRowCount;
     long unmeasuredViolationCount;
     /** The measured late and missing rows that were due while the fault overloaded their query. */
@@ -52,7 +55,11 @@ public final class FreshnessStatistics {
         healthyStableLatency.add(other.healthyStableLatency);
         scatteredHealthyStableLatency.add(other.scatteredHealthyStableLatency);
         accuracy = accuracy.add(other.accuracy);
-        maxLatencyNanos = Math.max(maxLatencyNanos, other.maxLatencyNanos);
+        for (int index = 0; index < violationCountsByPhase.length; index++) {
+            violationCountsByPhase[index] += other.violationCountsByPhase[index];
+            maxLatencyNanosByPhase[index] =
+                    Math.max(maxLatencyNanosByPhase[index], other.maxLatencyNanosByPhase[index]);
+        }
         requiredRowCount += other.requiredRowCount;
         unmeasuredViolationCount += other.unmeasuredViolationCount;
         overloadViolationCount += other.overloadViolationCount;

@@ -3,6 +3,7 @@ package org.australis.lab.skywatch.report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.australis.core.time.Timestamps;
@@ -88,7 +89,16 @@ public final class ReportBuilder {
         report.addFigure("unmeasured_violation_count", freshness.unmeasuredViolationCount);
         report.addFigure("inexact_row_count", freshness.violations.countViolations(Violation.Kind.INEXACT));
         report.addFigure("overload_inexact_row_count", freshness.overloadInexactCount);
-        report.addFigure("max_latency_ms", freshness.maxLatencyNanos / 1e6, "max_delay");
+        report.addFigure(
+                "max_latency_ms",
+                Arrays.stream(freshness.maxLatencyNanosByPhase).max().orElseThrow() / 1e6,
+                "max_delay");
+        for (FaultPhase phase : FaultPhase.values()) {
+            report.addFigure(
+                    phase.formatFigureName("violation_count"), freshness.violationCountsByPhase[phase.ordinal()]);
+            report.addFigure(
+                    phase.formatFigureName("max_latency_ms"), freshness.maxLatencyNanosByPhase[phase.ordinal()] / 1e6);
+        }
         long recoveryTime = findings.subscriptions().stream()
                 .mapToLong(SubscriptionFigures::recoveryTime)
                 .max()

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
@@ -77,6 +78,32 @@ public final class SkyWatchWorkload {
         return queries;
     }
 
+    /**
+     * Returns {@code query} with a whole chain in each of {@code regions}, and in its own region if it has a subscriber there.
+     * With no regions, the cluster places the query.
+     */
+    public static SkyWatchQuery placeChains(SkyWatchQuery query, List<String> regions) {
+        if (regions.isEmpty()) {
+            return query;
+        }
+        String regionList = Stream.concat(
+                        regions.stream().map(LocalClusterOptions::parseRegionIndex), listOwnRegions(query).stream())
+                .distinct()
+                .map(LocalClusterOptions::formatRegionName)
+                .collect(Collectors.joining(","));
+        return new SkyWatchQuery(
+                query.name(),
+                query.family(),
+                query.sql().replace("WITH (max_delay", "WITH (regions = '" + regionList + "', max_delay"),
+                query.maxDelayNanos(),
+                query.scattered(),
+                query.regionIndexes());
+    }
+
+    private static List<Integer> listOwnRegions(SkyWatchQuery query) {
+        return query.family() == QueryFamily.SITE_CLUSTER ? query.regionIndexes() : List.of();
+    }
+
     private static List<Integer> listRegionIndexes(CharSequence sql, int regionCount) {
         Matcher filter = SITE_FILTER.matcher(sql);
         if (!filter.find()) {
@@ -127,8 +154,7 @@ public final class SkyWatchWorkload {
     }
 
     public static List<Integer> listSubscriberRegions(SkyWatchQuery query, int regionCount) {
-        List<Integer> ownRegions = query.family() == QueryFamily.SITE_CLUSTER ? query.regionIndexes() : List.of();
-        return Stream.concat(listMainSubscriberRegions(regionCount).stream(), ownRegions.stream())
+        return Stream.concat(listMainSubscriberRegions(regionCount).stream(), listOwnRegions(query).stream())
                 .distinct()
                 .toList();
     }

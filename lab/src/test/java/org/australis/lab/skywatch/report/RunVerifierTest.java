@@ -71,6 +71,19 @@ class RunVerifierTest {
     }
 
     @Test
+    void lateRowsAreCountedByThePhaseInWhichTheyWereDue() throws Exception {
+        BenchmarkReport report = verifyRun(Scenario.CRASHES, 4, 21, _ -> Batch.EMPTY);
+
+        assertThat(report.formatFigure("before_fault_violation_count")).isEqualTo("20");
+        assertThat(report.formatFigure("during_fault_violation_count")).isEqualTo("80");
+        assertThat(report.formatFigure("after_fault_violation_count")).isEqualTo("50");
+        assertThat(report.formatFigure("freshness_violation_count")).isEqualTo("150");
+        assertThat(report.formatFigure("before_fault_max_latency_ms"))
+                .isEqualTo(report.formatFigure("max_latency_ms"))
+                .isNotEqualTo(report.formatFigure("after_fault_max_latency_ms"));
+    }
+
+    @Test
     void onlyAnOverloadOfTheQueryExcusesLateRows() throws Exception {
         UnaryOperator<Batch> dropRows = _ -> Batch.EMPTY;
         assertThat(verifyRun(Scenario.CPU_THROTTLE, 11, 16, dropRows).listBrokenPromises())
