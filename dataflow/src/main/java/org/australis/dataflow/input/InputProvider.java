@@ -1,0 +1,12 @@
+package org.australis.dataflow.input;
+
+import org.australis.dataflow.deployment.DeployedQuery;
+
+/** A node's access to the rows of all tables. Its readers share sessions, buffered rows and decoding. */
+public interface InputProvider {
+    /**
+     * Opens a reader of the streams that {@code query.getStreams()} now lists for {@code scan}. For a later membership version,
+     * open another reader before closing this one, so that the sessions and the buffered rows stay.
+     */
+    ScanReader openReader(DeployedQuery query, int scan, ScanReader.Listener listener);
+}
