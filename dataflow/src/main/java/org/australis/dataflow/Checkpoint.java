@@ -4,7 +4,7 @@ import java.util.List;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-import org.australis.dataflow.lane.Lane;
+import org.australis.dataflow.stage.StableState;
 
 /**
  * The state of a stable lane.
@@ -15,7 +15,7 @@ import org.australis.dataflow.lane.Lane;
  * @param state empty if the query is dropped or has reached its replacement, so that nothing may be computed after {@code cursor}
  */
 record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedBytes state) {
-    static Checkpoint capture(Lane lane, boolean isFinished, OutputDigest digest, List<Long> retainedFrom) {
+    static Checkpoint capture(StableState lane, boolean isFinished, OutputDigest digest, List<Long> retainedFrom) {
         WireWriter state = WireWriter.createChunked(0);
         if (!isFinished) {
             lane.getPipeline().writeCheckpoint(state);

@@ -263,14 +263,15 @@ public final class FragmentHost {
         endpoint.scheduler().schedule(0, () -> startNextReplica(pendingIds));
         if (assignedFragments.contains(id) && findReplica(id) == null) {
             try {
+                DeployedQuery query = Objects.requireNonNull(queries.get(id.queryId()));
                 StageReplica replica = new StageReplica(
                         endpoint,
-                        resources,
+                        new FragmentRuntime(endpoint, resources, query, id),
                         failures,
                         lostRecordHandler,
                         consumerCheckpoints,
                         readerLeases,
-                        Objects.requireNonNull(queries.get(id.queryId())),
+                        query,
                         id,
                         firstRuns.recordStart(id));
                 replicas.put(id, replica);

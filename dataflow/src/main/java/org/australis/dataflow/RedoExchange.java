@@ -11,6 +11,7 @@ import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.RpcMethod;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +42,7 @@ final class RedoExchange {
     void sendReports() {
         Map<String, List<RedoRole.Report>> reportsByNode = new TreeMap<>();
         for (StageReplica replica : replicas.values()) {
-            BacklogController backlog = replica.findBacklogController();
+            BacklogController backlog = findBacklogController(replica);
             if (backlog != null && backlog.needsPeerReports()) {
                 RedoRole.Report report = backlog.createReport();
                 replica.listPeers()
@@ -55,6 +56,10 @@ final class RedoExchange {
                 callPeer(node, new Reports(endpoint.name(), reports));
             }
         });
+    }
+
+    private static @Nullable BacklogController findBacklogController(@Nullable StageReplica replica) {
+        return replica != null && replica.findRun() instanceof FragmentRun run ? run.getBacklogController() : null;
     }
 
     private void callPeer(String node, Reports request) {
@@ -74,8 +79,7 @@ final class RedoExchange {
     private Reports acceptReports(Reports received) {
         List<RedoRole.Report> localReports = new ArrayList<>();
         for (RedoRole.Report report : received.reports()) {
-            StageReplica replica = replicas.get(report.fragment());
-            BacklogController backlog = replica == null ? null : replica.findBacklogController();
+            BacklogController backlog = findBacklogController(replicas.get(report.fragment()));
             if (backlog != null) {
                 backlog.recordPeerReport(received.node(), report);
                 localReports.add(backlog.createReport());

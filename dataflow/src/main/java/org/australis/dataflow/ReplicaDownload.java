@@ -53,7 +53,7 @@ final class ReplicaDownload implements SessionHandler {
         this.endpoint = endpoint;
         this.replica = replica;
         this.request = request;
-        outputs = replica.getOutputs();
+        outputs = replica.getFeeds();
         startNanos = endpoint.monotonicNanos();
         session = endpoint.messenger().connect(peerName, Service.REPLICA_RECOVERY, TrafficClass.BULK, this);
     }

@@ -41,7 +41,7 @@ final class ReplicaRecovery {
         remainingPeerCount = hasCheckpoint ? 0 : listPeers().size();
     }
 
-    /** Advances the recovery. {@code redoPeer} is the result of {@link BacklogController#findCopySource}. */
+    /** Advances the recovery. {@code redoPeer} is the result of {@code StageRun.findCopySource}. */
     void poll(
             StageReplica replica, long cursor, boolean hasStopped, boolean isInputTrimmed, @Nullable String redoPeer) {
         long now = endpoint.monotonicNanos();
@@ -64,9 +64,8 @@ final class ReplicaRecovery {
                 && now >= nextAttemptNanos) {
             List<String> peers = redoPeer != null ? List.of(redoPeer) : listPeers();
             if (!peers.isEmpty()) {
-                List<Long> outputEnds = replica.getOutputs().stream()
-                        .map(Feed::getStableFrontier)
-                        .toList();
+                List<Long> outputEnds =
+                        replica.getFeeds().stream().map(Feed::getStableFrontier).toList();
                 downloadPeer = peers.get(attemptCount++ % peers.size());
                 download = new ReplicaDownload(
                         endpoint,

@@ -18,15 +18,14 @@ import org.australis.dataflow.exchange.FeedCursor;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
-import org.australis.dataflow.feed.LineageReset;
-import org.australis.dataflow.feed.OriginTimeline;
-import org.australis.dataflow.lane.Bucket;
+import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.lane.EncodedBucket;
-import org.australis.dataflow.lane.Fragment;
-import org.australis.dataflow.lane.FragmentOutput;
 import org.australis.dataflow.lane.FragmentProgram;
-import org.australis.dataflow.lane.Lane;
-import org.australis.dataflow.lane.StepResources;
+import org.australis.dataflow.stage.RestoredState;
+import org.australis.dataflow.stage.StableState;
+import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.stage.StageRun;
+import org.australis.dataflow.stage.StageRuntime;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.feed.FeedState;
@@ -39,11 +38,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One replica of a stage's fragment, from its recovery until it is closed. A disk fault replaces it with a new one. */
-final class StageReplica implements FeedProvider, FragmentOutput {
+final class StageReplica implements FeedProvider, StageOutput {
     private static final Logger LOG = LoggerFactory.getLogger(StageReplica.class);
 
     private final Endpoint endpoint;
-    private final StepResources resources;
+    private final StageRuntime runtime;
     private final FailureRecorder failures;
     private final DeployedQuery query;
     private final FragmentId id;
@@ -58,15 +57,11 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private final OutputRepairer repairer;
 
     private final CorrectionEstimator correction = new CorrectionEstimator();
-    private final PollPacer pollPacer;
-    private final OutputRecency recency;
     private FragmentProgram program;
-    /** The stable lane while there is no fragment. */
-    private Lane idleLane;
+    /** The stable state while there is no run. */
+    private StableState idleState;
 
-    private @Nullable StageInputs inputs;
-    private @Nullable BacklogController backlog;
-    private @Nullable Fragment fragment;
+    private @Nullable StageRun run;
     private List<MissingInput> stalledOn = List.of();
     private String failure = "";
     /** Whether this run has failed, or has read all output of a failed producer. */
@@ -75,13 +70,12 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private @Nullable Checkpoint unsavedCopy;
 
     private boolean mayHaveStaleReport;
-    private boolean isBusy;
     private boolean isFinished;
     private boolean closed;
 
     StageReplica(
             Endpoint endpoint,
-            StepResources resources,
+            StageRuntime runtime,
             FailureRecorder failures,
             LostRecordHandler lostRecordHandler,
             ConsumerCheckpoints consumerCheckpoints,
@@ -90,14 +84,12 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             FragmentId id,
             boolean isFirstRun) {
         this.endpoint = endpoint;
-        this.resources = resources;
+        this.runtime = runtime;
         this.failures = failures;
         this.query = query;
         this.id = id;
         mayHaveStaleReport = !isFirstRun;
         long startNanos = endpoint.monotonicNanos();
-        recency = new OutputRecency(query.getEntry().maxDelayNanos());
-        pollPacer = new PollPacer(endpoint.timeouts(), query.getEntry().maxDelayNanos(), startNanos);
         step = new QueryPlan.StageInput(false, id.stage());
         program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
@@ -107,7 +99,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 endpoint.capacities());
         Checkpoint checkpoint = recovered.checkpoint();
         store = recovered.store();
-        idleLane = createLane(checkpoint, !query.getEntry().dropped() && failures.findFailure(query, id) == null);
+        idleState = createState(checkpoint, !query.getEntry().dropped() && failures.findFailure(query, id) == null);
         finality = new FrontierFinality(
                 query,
                 id,
@@ -118,11 +110,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 startNanos);
         output = new ReplicaOutput(endpoint, store.getOutputs(), checkpoint == null ? 0 : checkpoint.digest());
         checkpoints = new CheckpointWriter(
-                endpoint, store, consumerCheckpoints, readerLeases, query, step, idleLane.getOutputFrontier());
+                endpoint, store, consumerCheckpoints, readerLeases, query, step, idleState.getOutputFrontier());
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
         repairer = new OutputRepairer(endpoint, query, id, store.getOutputs(), recovery::listPeers, lostRecordHandler);
 
-        output.forEachBroadcaster(broadcaster -> broadcaster.setResetListener(this::updateResetRequest));
         // A replica claims to get input only once a producer has confirmed it.
         setStalledOn(describeOwnAbsence());
     }
@@ -135,49 +126,41 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             return;
         }
         finality.applyCatalog(getLoggedFrontier(), endpoint.monotonicNanos());
-        if (stopAtOutputEnd() || (inputs == null && !tryResume())) {
+        if (stopAtOutputEnd() || (run == null && !tryResume())) {
             return;
         }
-        if (inputs != null && inputs.isOutdated() && inputs.tryUpdateStreams()) {
-            inputs.reportCheckpoint(checkpoints.getSavedCursor());
-        } else if (fragment != null
-                && fragment.isStepRunning()
-                && Objects.requireNonNull(inputs).isOutdated()) {
+        if (run != null && run.isOutdated() && run.tryUpdateStreams()) {
+            run.reportCheckpoint(checkpoints.getSavedCursor());
+        } else if (run != null && run.isStepRunning() && run.isOutdated()) {
             runWithStableState(this::applyCatalog);
-        } else if (inputs == null || inputs.isOutdated()) {
-            closeInputs();
-            StageInputs newInputs = new StageInputs(endpoint, query, id, idleLane.getCursor(), this::onFailure);
-            newInputs.reportCheckpoint(checkpoints.getSavedCursor());
-            inputs = newInputs;
-            backlog = new BacklogController(
-                    endpoint, query, id, newInputs, endpoint.capacities().spoolQuotaBytes());
-            startFragment(newInputs, null);
+        } else if (run == null || run.isOutdated()) {
+            closeRun();
+            StageRun newRun = runtime.createRun(program, idleState, this);
+            run = newRun;
+            newRun.reportCheckpoint(checkpoints.getSavedCursor());
+            newRun.start();
         }
-        Objects.requireNonNull(inputs).updateReplicas();
+        if (run != null) {
+            run.updateProducers();
+        }
     }
 
     void poll(long now) {
-        if (!pollPacer.tryPoll(now, isBusy)) {
+        if (!runtime.tryBeginPoll(now, isBusy())) {
             return;
         }
-        if (inputs == null) {
+        if (run == null) {
             applyCatalog();
         } else {
             stopAtOutputEnd();
         }
-        StageInputs currentInputs = inputs;
-        if (currentInputs != null) {
-            currentInputs.poll();
-            setStalledOn(
-                    fragment != null && fragment.isOutputSuspended()
-                            ? describeOwnAbsence()
-                            : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
-            isBusy = fragment != null && fragment.checkBusy();
-            output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(isBusy));
-            updateResetRequest();
-            checkUpstreams(currentInputs);
+        if (run != null) {
+            correction.recordFrontiers(
+                    endpoint.monotonicNanos(),
+                    getStableFrontier(),
+                    getFeeds().getFirst().getLiveFrontier());
+            runGuardedTask(run::poll);
         }
-        controlBacklog();
         if (closed) {
             return;
         }
@@ -186,20 +169,19 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 this,
                 getStableFrontier(),
                 !failure.isEmpty(),
-                inputs == null ? lacksReleasedOutput() : inputs.isTrimmed(),
-                backlog == null ? null : backlog.findCopySource());
-        if (inputs == null
+                run == null ? lacksReleasedOutput() : run.isInputTrimmed(),
+                run == null ? null : run.findCopySource());
+        if (run == null
                 && lacksReleasedOutput()
                 && (recovery.hasNoPeerWithLaterState() || query.isContinuedAt(getLoggedFrontier()))) {
-            getOutputs().getFirst().skipDamagedSpan(query.findReleasedEnd());
+            getFeeds().getFirst().skipDamagedSpan(query.findReleasedEnd());
             getBroadcaster(0).announceStableFrontier(getLoggedFrontier());
         }
-        if ((inputs != null || unsavedCopy != null || isStateUsable())
-                && checkpoints.tryBeginSave(getStableFrontier())) {
+        if ((run != null || unsavedCopy != null || isStateUsable()) && checkpoints.tryBeginSave(getStableFrontier())) {
             runWithStableState(this::saveCheckpoint);
-        } else if (inputs == null && !checkpoints.isSaving()) {
+        } else if (run == null && !checkpoints.isSaving()) {
             if (!isFinished) {
-                idleLane.discardState();
+                idleState.discard();
             }
             checkpoints.saveOutputEnd(getLoggedFrontier(), this::onFailure);
         }
@@ -209,42 +191,37 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     void adoptState(Checkpoint copy) {
         finality.recordDelivery(getLoggedFrontier());
         output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(getLoggedFrontier()));
-        Fragment current = fragment;
-        if (current != null && backlog != null && backlog.tryRecordIntermediateCopy()) {
-            // With a long lookback, a new tentative lane would first have to process the rest of the backlog.
-            current.runWithIdleTentativeLane(
-                    () -> runGuardedTask(() -> restoreState(copy, current.findTentativeLaneAfter(copy.cursor()))));
+        if (run == null) {
+            restoreState(copy);
         } else {
-            restoreState(copy, null);
+            run.adoptState(copy.cursor(), () -> restoreState(copy));
         }
     }
 
-    private void restoreState(Checkpoint copy, @Nullable Lane tentativeLane) {
+    /** Returns the state from which the run continues, or null. */
+    private @Nullable RestoredState restoreState(Checkpoint copy) {
         if (copy.cursor() <= getStableFrontier()) {
-            return;
+            return null;
         }
         LOG.info("Copied the state of {} from a peer", getName());
 
         // An abandoned step may still use the old program.
         program = query.compile(step, program.identity());
-        idleLane = createLane(copy, inputs != null);
-        unsavedCopy = idleLane.hasUsableState() ? null : copy;
+        RestoredState state = createState(copy, run != null);
+        unsavedCopy = state.isUsable() ? null : copy;
         getDigest().skipTo(copy.digest());
         checkpoints.requestCheckpoint();
 
-        if (fragment != null && inputs != null && backlog != null) {
-            fragment.close();
-            fragment = null;
-            if (!isFinished) {
-                backlog.skipTo(copy.cursor());
-                startFragment(inputs, tentativeLane);
-            }
+        if (isFinished) {
+            closeRun();
         }
+        idleState = state;
+        return isFinished ? null : state;
     }
 
     /** Returns whether this replica has a later state than the peer or, if it has stopped, more output. */
     boolean isAheadOf(ReplicaUpload.Request peer) {
-        if (inputs == null) {
+        if (run == null) {
             return checkpoints.getSavedCursor() > peer.cursor()
                     || getLoggedFrontier() > Collections.min(peer.outputEnds());
         }
@@ -253,7 +230,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** Returns the time up to which a peer copies the output together with {@code state}. */
     long findUploadEnd(Checkpoint state) {
-        return inputs == null ? getLoggedFrontier() : state.cursor();
+        return run == null ? getLoggedFrontier() : state.cursor();
     }
 
     /** Passes the latest intact state to {@code consumer}, or null if the replica restarts first. */
@@ -269,19 +246,19 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     private @Nullable Checkpoint findLatestState() {
-        List<Long> retainedFrom = getOutputs().stream()
+        List<Long> retainedFrom = getFeeds().stream()
                 .map(feed -> Math.min(feed.getRetainedFrom(), getStableFrontier()))
                 .toList();
         if (isStateUsable()) {
-            return Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom);
+            return Checkpoint.capture(getStableState(), isFinished, getDigest(), retainedFrom);
         }
-        if (closed || inputs != null) {
+        if (closed || run != null) {
             return null;
         }
         Checkpoint saved = store.readCheckpoint();
         return saved == null
                 ? Checkpoint.capture(
-                        Lane.createEmpty(query.compile(step, program.identity()), program.start()),
+                        new RestoredState(query.compile(step, program.identity()), null, program.start()),
                         false,
                         new OutputDigest(0),
                         retainedFrom)
@@ -290,50 +267,51 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     ClusterStatus.FragmentStatus getStatus() {
         Feed feed = store.getOutputs().getFirst();
-        FeedState state = fragment == null || !stalledOn.isEmpty() ? FeedState.STALLED : fragment.getState();
-        List<MissingInput> missing =
-                stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn);
-        if (state == FeedState.STABLE && inputs != null) {
-            missing = recency.findBacklog(endpoint.monotonicNanos(), inputs, program, getStableFrontier());
-            state = missing.isEmpty() ? FeedState.STABLE : FeedState.CORRECTING;
-        }
-        boolean isTrimmed = inputs != null && inputs.isTrimmed();
+        StageRun.Status status = run != null && stalledOn.isEmpty()
+                ? run.getStatus()
+                : new StageRun.Status(
+                        FeedState.STALLED,
+                        stalledOn.isEmpty()
+                                ? feed.getMissingAtLiveFrontier()
+                                : MissingInputs.mergeSilentInput(stalledOn));
+        boolean isTrimmed = run != null && run.isInputTrimmed();
         return new ClusterStatus.FragmentStatus(
                 id.queryId(),
                 id.stage(),
                 id.partition(),
                 endpoint.name(),
-                state,
+                status.state(),
                 feed.getStableFrontier(),
                 feed.getLiveFrontier(),
                 Math.min(
                         repairer.findUnresolvedDamageStart(),
-                        inputs == null && unsavedCopy == null
+                        run == null && unsavedCopy == null
                                 ? checkpoints.getDurableEnd()
                                 : checkpoints.getSavedCursor()),
                 feed.getRetainedFrom(),
-                missing,
-                getStableLane().getStateBytes(),
-                getStableLane().getErrorCount(),
+                status.missing(),
+                getStableState().getStateBytes(),
+                getStableState().getErrorCount(),
                 isTrimmed ? ClusterStatus.FragmentStatus.TRIMMED_INPUT : failure,
                 isFinished,
                 finality.includesDeliveredOutput(getLoggedFrontier()),
                 repairer.findUnresolvedDamageStart() != Timestamps.END,
-                state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
+                status.state() == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }
 
-    List<Feed> getOutputs() {
+    @Override
+    public List<Feed> getFeeds() {
         return store.getOutputs();
     }
 
     /** Returns null if the replica has stopped. */
     @Nullable
-    BacklogController findBacklogController() {
-        return backlog;
+    StageRun findRun() {
+        return run;
     }
 
     long estimateStateBytes() {
-        return closed ? 0 : getStableLane().getStateBytes();
+        return closed ? 0 : getStableState().getStateBytes();
     }
 
     /** Returns false if the replica only recomputes output, which a later attempt can do as well. */
@@ -349,11 +327,11 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** Stops waiting for a peer's redo. Returns false if this replica cannot get the input for its own. */
     boolean tryResumeRedo() {
-        if (isFinished || (inputs == null && !query.isRunning()) || (inputs != null && inputs.isTrimmedEverywhere())) {
+        if (isFinished || (run == null && !query.isRunning()) || (run != null && run.isInputTrimmedEverywhere())) {
             return false;
         }
-        if (backlog != null) {
-            backlog.endStandby();
+        if (run != null) {
+            run.endStandby();
         }
         return true;
     }
@@ -368,15 +346,15 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** As of the last {@link #poll}. */
     boolean isBusy() {
-        return isBusy;
+        return run != null && run.isBusy();
     }
 
     boolean isOverloaded() {
-        return fragment != null && fragment.isOverloaded();
+        return run != null && run.isOverloaded();
     }
 
     long takeBusyNanos() {
-        return fragment == null ? 0 : fragment.takeBusyNanos();
+        return run == null ? 0 : run.takeBusyNanos();
     }
 
     boolean isClosed() {
@@ -385,7 +363,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     void close() {
         closed = true;
-        closeInputs();
+        closeRun();
         recovery.close();
         repairer.close();
         output.forEachBroadcaster(LiveBroadcaster::close);
@@ -414,34 +392,19 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     @Override
-    public void emit(EncodedBucket encoded, long originNanos, boolean isRevision) {
-        Bucket bucket = encoded.bucket();
-        if (!isRevision) {
-            recency.recordOutput(originNanos);
-        }
-        if (originNanos != OriginTimeline.NO_ORIGIN
-                && bucket.to() > getOutputs().getFirst().getLiveFrontier()) {
-            pollPacer.recordOutput(endpoint.monotonicNanos());
-        }
-        if (bucket.isStable()) {
-            if (inputs != null) {
-                finality.recordStableOutput(originNanos);
-            }
-            finality.recordDelivery(Math.max(bucket.to(), getLoggedFrontier()));
-        }
-        output.publishBucket(
-                encoded,
-                originNanos,
-                isRevision,
-                isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from()));
-        if (bucket.isStable() && inputs != null) {
-            inputs.trim(Objects.requireNonNull(fragment).getOldestCursor());
-        }
+    public void publishStable(EncodedBucket encoded, long originNanos) {
+        finality.recordStableOutput(originNanos);
+        finality.recordDelivery(Math.max(encoded.bucket().to(), getLoggedFrontier()));
+        output.publishStable(encoded, originNanos);
+    }
+
+    @Override
+    public void pushTentative(int partition, Segment segment, long originNanos, boolean isRevision) {
+        output.getBroadcaster(partition).publish(segment, originNanos, isRevision);
     }
 
     @Override
     public boolean confirm(Span span, long[] digests) {
-        Objects.requireNonNull(inputs).trim(Objects.requireNonNull(fragment).getOldestCursor());
         finality.recordDelivery(span.to());
         return output.confirmSpan(span, digests);
     }
@@ -454,7 +417,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (FragmentFailures.isPermanent(error)) {
             fail(FailureEntry.Cause.ERROR, FragmentFailures.report(getName(), error), Timestamps.BEGINNING);
             if (FragmentFailures.isOverQuota(error)) {
-                idleLane.discardState();
+                idleState.discard();
             }
             return;
         }
@@ -462,13 +425,13 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         close();
     }
 
-    private void updateResetRequest() {
-        if (fragment != null && inputs != null && program.lineageRole().tracksLineage()) {
-            inputs.requestReset(LineageReset.selectLater(fragment.updateResetRequest(), output.findRequestedReset()));
-        }
+    @Override
+    public boolean isStalled() {
+        return !stalledOn.isEmpty();
     }
 
-    private void setStalledOn(List<MissingInput> cause) {
+    @Override
+    public void setStalledOn(List<MissingInput> cause) {
         stalledOn = cause;
         output.forEachBroadcaster(broadcaster -> broadcaster.setStalledOn(cause));
     }
@@ -480,25 +443,25 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** After a failure, the pipeline may be in the middle of a step, or its last output may not have been logged. */
     private boolean isStateUsable() {
         return !closed
-                && (fragment == null || !fragment.isStepRunning())
-                && getStableLane().hasUsableState()
+                && (run == null || !run.isStepRunning())
+                && getStableState().isUsable()
                 && store.getOutputs().stream().allMatch(feed -> feed.getStableFrontier() >= getStableFrontier());
     }
 
-    private Lane getStableLane() {
-        return fragment == null ? idleLane : fragment.getStableLane();
+    private StableState getStableState() {
+        return run == null ? idleState : run.getStableState();
     }
 
     private long getStableFrontier() {
-        return getStableLane().getOutputFrontier();
+        return getStableState().getOutputFrontier();
     }
 
     /** {@code task} must check {@link #isStateUsable}. */
     private void runWithStableState(Runnable task) {
-        if (fragment == null) {
+        if (run == null) {
             runGuardedTask(task);
         } else {
-            fragment.runWithStableState(() -> runGuardedTask(task));
+            run.runWithStableState(() -> runGuardedTask(task));
         }
     }
 
@@ -515,7 +478,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
      * second run may not reproduce all of it.
      */
     private boolean tryResume() {
-        if (failure.isEmpty() && idleLane.hasUsableState()) {
+        if (failure.isEmpty() && idleState.isUsable()) {
             return true;
         }
         if (checkpoints.isSaving() || unsavedCopy != null) {
@@ -527,10 +490,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             return false;
         }
         try {
-            idleLane.discardState();
+            idleState.discard();
             Checkpoint checkpoint = store.readCheckpoint();
             program = query.compile(step, program.identity());
-            idleLane = createLane(checkpoint, true);
+            idleState = createState(checkpoint, true);
             getDigest().skipTo(checkpoint == null ? 0 : checkpoint.digest());
         } catch (RuntimeException exception) {
             onFailure(exception);
@@ -546,7 +509,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private long getLoggedFrontier() {
         return Math.max(
                 getStableFrontier(),
-                getOutputs().stream().mapToLong(Feed::getStableFrontier).min().orElseThrow());
+                getFeeds().stream().mapToLong(Feed::getStableFrontier).min().orElseThrow());
     }
 
     private boolean lacksReleasedOutput() {
@@ -617,32 +580,36 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** No input follows, so the last checkpoint needs only the end of the output. */
     private void finishComputing() {
-        closeInputs();
+        closeRun();
         checkpoints.requestCheckpoint();
         if (!isFinished) {
             isFinished = true;
-            idleLane = new Lane(program, program.factory().create(), getLoggedFrontier());
+            idleState = new RestoredState(program, program.factory().create(), getLoggedFrontier());
         }
     }
 
-    /** A stage records its own failure, so it is only passed on. A scan has no replicas, so its consumer fails for it. */
-    private void checkUpstreams(StageInputs source) {
-        String stageFailure =
-                source.findFailedInputEnd() <= getStableFrontier() ? source.findUpstreamFailure(false) : null;
-        output.forEachBroadcaster(
-                broadcaster -> broadcaster.announceFailure(Objects.requireNonNullElse(stageFailure, "")));
-        String scanFailure = source.findUpstreamFailure(true);
-        if (scanFailure != null) {
-            fail(FailureEntry.Cause.ERROR, scanFailure, Timestamps.BEGINNING);
-        } else if (stageFailure != null && (query.getEntry().dropped() || !query.isRunning())) {
+    @Override
+    public void setProducerFailure(@Nullable String reason) {
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(Objects.requireNonNullElse(reason, "")));
+        if (reason != null && (query.getEntry().dropped() || !query.isRunning())) {
             endRun();
-        } else if (source.isTrimmedEverywhere() && recovery.hasNoPeerWithLaterState()) {
+        }
+    }
+
+    @Override
+    public void onInputFailure(String reason) {
+        fail(FailureEntry.Cause.ERROR, reason, Timestamps.BEGINNING);
+    }
+
+    @Override
+    public void onInputLost(long ingestRetainedFrom) {
+        if (recovery.hasNoPeerWithLaterState()) {
             fail(
                     FailureEntry.Cause.STATE_LOST,
                     getName() + " has no state after "
-                            + Timestamps.format(getStableLane().getCursor())
+                            + Timestamps.format(getStableState().getCursor())
                             + ", and its input from that time is trimmed",
-                    source.findIngestRetainedFrom());
+                    ingestRetainedFrom);
         }
     }
 
@@ -675,7 +642,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     private void stop(String reason, boolean isAnnounced) {
         failure = reason;
-        closeInputs();
+        closeRun();
         checkpoints.requestCheckpoint();
         setStalledOn(describeOwnAbsence());
         output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(isAnnounced ? reason : ""));
@@ -704,68 +671,29 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         return (isEndKnown ? "" : "the record ends, because ") + FeedReceiver.describeCompleteDrop(name);
     }
 
-    /** Without {@code restoresState}, the lane has only its frontier, and so takes no memory. */
-    private Lane createLane(@Nullable Checkpoint checkpoint, boolean restoresState) {
+    /** Without {@code restoresState}, the state has only its frontier, and so takes no memory. */
+    private RestoredState createState(@Nullable Checkpoint checkpoint, boolean restoresState) {
         if (checkpoint == null) {
-            return Lane.createEmpty(program, program.start());
+            return new RestoredState(program, null, program.start());
         }
         // The node's copy of the catalog may not show yet that the query has ended.
         isFinished |= checkpoint.state().getSize() == 0;
         if (!isFinished && !restoresState) {
-            Lane lane = Lane.createEmpty(program, checkpoint.cursor());
-            lane.discardState();
-            return lane;
+            RestoredState state = new RestoredState(program, null, checkpoint.cursor());
+            state.discard();
+            return state;
         }
-        return new Lane(
+        return new RestoredState(
                 program,
                 isFinished ? program.factory().create() : program.factory().restore(new WireReader(checkpoint.state())),
                 checkpoint.cursor());
     }
 
-    private void startFragment(StageInputs source, @Nullable Lane tentativeLane) {
-        fragment = new Fragment(
-                endpoint.environment(),
-                resources,
-                program,
-                source.getUnion(),
-                idleLane,
-                Fragment.Backlog.PROCESS,
-                this);
-        if (tentativeLane != null) {
-            fragment.adoptTentativeLane(tentativeLane);
-        }
-        fragment.start();
-    }
-
-    private void controlBacklog() {
-        if (fragment != null && inputs != null && backlog != null) {
-            long liveFrontier = getOutputs().getFirst().getLiveFrontier();
-            correction.recordFrontiers(endpoint.monotonicNanos(), getStableFrontier(), liveFrontier);
-            try {
-                backlog.update(getStableFrontier(), liveFrontier, !stalledOn.isEmpty(), fragment.lacksCurrentInput());
-                inputs.trim(fragment.getOldestCursor());
-                fragment.poll();
-            } catch (UncheckedIOException | AustralisException exception) {
-                onFailure(exception);
-            }
-        }
-    }
-
-    private void closeInputs() {
-        isBusy = false;
-        output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(false));
-        backlog = null;
-        if (fragment != null) {
-            idleLane = fragment.getStableLane();
-            if (fragment.isStepRunning()) {
-                idleLane.discardState();
-            }
-            fragment.close();
-            fragment = null;
-        }
-        if (inputs != null) {
-            inputs.close();
-            inputs = null;
+    private void closeRun() {
+        StageRun closedRun = run;
+        if (closedRun != null) {
+            run = null;
+            idleState = closedRun.close();
         }
     }
 
@@ -777,7 +705,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                     getStableFrontier(),
                     retainedFrom -> copy != null
                             ? copy.withRetainedFrom(retainedFrom)
-                            : Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom),
+                            : Checkpoint.capture(getStableState(), isFinished, getDigest(), retainedFrom),
                     cursor -> {
                         mayHaveStaleReport = false;
                         reportCheckpoint(cursor);
@@ -796,8 +724,8 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     private void reportCheckpoint(long cursor) {
-        if (inputs != null) {
-            inputs.reportCheckpoint(cursor);
+        if (run != null) {
+            run.reportCheckpoint(cursor);
         }
     }
 }
