@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.australis.client.source.SourceJournal;
 import org.australis.client.source.SourceSender;
 import org.australis.core.AustralisException;
@@ -90,11 +91,20 @@ public final class Source implements AutoCloseable {
      */
     public CompletableFuture<Void> send(List<String> streams, long from, long to, Batch rows) {
         List<String> streamNames = List.copyOf(streams);
+        return submitSegment(streamNames, rows.estimateBytes(), () -> sender.send(streamNames, from, to, rows));
+    }
+
+    /** Like {@link #send}, but records {@code [from, to)} as abandoned: it is empty in the record, and the status lists it. */
+    public CompletableFuture<Void> abandonSpan(List<String> streams, long from, long to) {
+        List<String> streamNames = List.copyOf(streams);
+        return submitSegment(streamNames, 0, () -> sender.abandonSpan(streamNames, from, to));
+    }
+
+    private CompletableFuture<Void> submitSegment(
+            List<String> streamNames, long rowBytes, Supplier<CompletableFuture<Void>> submission) {
         return quota.runBelowLimits(() -> {
-            CompletableFuture<Void> acknowledgement = loop.process()
-                    .submit(() ->
-                            acknowledgementOrder.addSegment(streamNames, sender.send(streamNames, from, to, rows)));
-            long rowBytes = rows.estimateBytes();
+            CompletableFuture<Void> acknowledgement =
+                    loop.process().submit(() -> acknowledgementOrder.addSegment(streamNames, submission.get()));
             quota.addSegment(rowBytes, acknowledgement);
             writeJournal(rowBytes, SourceJournal::syncSegments);
             return acknowledgement;
@@ -106,8 +116,13 @@ public final class Source implements AutoCloseable {
      * {@link #getRecovery} returns them.
      */
     public void holdRows(Batch rows) {
-        quota.runBelowLimits(
-                () -> writeJournal(rows.estimateBytes(), (target, callback) -> target.holdRows(rows, callback)));
+        holdRows(rows, "");
+    }
+
+    /** Like {@link #holdRows(Batch)}, and atomically stores {@code cursor}, the position of the caller's input after {@code rows}. */
+    public void holdRows(Batch rows, String cursor) {
+        quota.runBelowLimits(() ->
+                writeJournal(rows.estimateBytes(), (target, callback) -> target.holdRows(rows, cursor, callback)));
     }
 
     /** Declares that every held row before {@code time} has been passed to {@link #send}. */

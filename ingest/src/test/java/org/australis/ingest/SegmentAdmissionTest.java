@@ -76,6 +76,19 @@ class SegmentAdmissionTest {
     }
 
     @Test
+    void abandonsOnlyTheUncommittedPartsOfASpan() {
+        send(FIRST, 10, 20, buildRows(15, 0, 0, 1));
+
+        cluster.await(sender.abandonSpan(ALL, BEGINNING, 15));
+        cluster.await(sender.abandonSpan(ALL, BEGINNING, 15));
+        send(ALL, 15, 20, buildRows(15, 0, 0, 1));
+
+        verifyCommittedRows(20, buildRows(15, 0, 0, 1));
+        assertThat(listStatuses().getFirst().abandonedSpans()).containsExactly(new Span(BEGINNING, 10));
+        assertThat(listStatuses().getLast().abandonedSpans()).containsExactly(new Span(BEGINNING, 15));
+    }
+
+    @Test
     void refusesInvalidRowsWithTheirPosition() {
         cluster.await(
                 cluster.getAdministration().createStreams(TABLE, IngestCluster.describeSite(1, "r02", 100L, false)));

@@ -93,7 +93,10 @@ final class PendingSegment {
         if (future.isDone() || storingRows) {
             return;
         }
-        if (pauseHandler == null || isRetriable(refusal) || refusal.code() == AustralisException.Code.TRIMMED) {
+        if (pauseHandler == null
+                || entry.length() == 0
+                || isRetriable(refusal)
+                || refusal.code() == AustralisException.Code.TRIMMED) {
             complete(refusal);
         } else {
             storeRows(pauseHandler::storeRefusedRows, "refused", refusal, scheduler);

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -130,9 +131,18 @@ public final class SourceSender {
      * @param rows with all columns of the table. For one stream, the stream and site columns may be NULL.
      */
     public CompletableFuture<Void> send(List<String> streams, long from, long to, Batch rows) {
+        return submitSegment(streams, from, to, () -> BatchCodec.encode(rows));
+    }
+
+    /** Like {@link #send} without rows, and records the uncommitted parts of {@code [from, to)} as abandoned. */
+    public CompletableFuture<Void> abandonSpan(List<String> streams, long from, long to) {
+        return submitSegment(streams, from, to, () -> new byte[0]);
+    }
+
+    private CompletableFuture<Void> submitSegment(List<String> streams, long from, long to, Supplier<byte[]> encoder) {
         PendingSegment segment;
         try {
-            segment = createSegment(streams, from, to, rows);
+            segment = createSegment(streams, from, to, encoder.get());
         } catch (AustralisException exception) {
             return CompletableFuture.failedFuture(exception);
         }
@@ -158,14 +168,13 @@ public final class SourceSender {
         }
     }
 
-    private PendingSegment createSegment(List<String> streams, long from, long to, Batch rows) {
+    private PendingSegment createSegment(List<String> streams, long from, long to, byte[] encodedRows) {
         if (closed) {
             throw createClosedError();
         }
         if (streams.isEmpty()) {
             throw AustralisException.invalid("segment " + new Span(from, to) + " names no stream");
         }
-        byte[] encodedRows = BatchCodec.encode(rows);
         if (encodedRows.length > SourceMessage.MAX_SEGMENT_BYTES) {
             throw new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,

@@ -44,6 +44,10 @@ final class SegmentValidator {
 
     private SegmentRows validateSegment() {
         checkSpan();
+        if (message.rows().length == 0) {
+            return SegmentRows.encode(
+                    LogEntry.Segment.createEmpty(streams, message.from(), message.to(), true), Batch.EMPTY);
+        }
         try {
             return validateRows(decodeRows());
         } catch (AustralisException exception) {

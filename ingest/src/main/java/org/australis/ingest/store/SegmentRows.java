@@ -30,6 +30,9 @@ public record SegmentRows(LogEntry.Segment segment, BatchRanges rows, EncodedEnt
         if (part.equalsExtentOf(segment)) {
             return this;
         }
+        if (segment.abandoned()) {
+            return encode(LogEntry.Segment.createEmpty(part.streams(), part.from(), part.to(), true), Batch.EMPTY);
+        }
         BatchRanges partRows = rows.mapRanges((range, _) -> columns.selectRows(segment, range, part));
         return encode(LogEntry.Segment.describe(part.streams(), part.from(), part.to(), partRows), partRows);
     }

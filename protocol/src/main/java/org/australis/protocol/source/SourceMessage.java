@@ -52,7 +52,7 @@ public sealed interface SourceMessage {
      * All rows of some streams in {@code [from, to)}. The member answers each with one receipt.
      *
      * @param originNanos when the segment was first sent, on the source's monotonic clock, or {@link #NO_ORIGIN}
-     * @param rows in the form of {@code BatchCodec}
+     * @param rows in the form of {@code BatchCodec}, or no bytes to abandon the span
      * @param toleratesPause whether the primary defers new spans of a paused stream and omits the rows of abandoned
      *     spans, instead of refusing the segment
      */
