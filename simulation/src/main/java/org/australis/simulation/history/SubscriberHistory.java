@@ -1,7 +1,9 @@
 package org.australis.simulation.history;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -165,6 +167,15 @@ public final class SubscriberHistory implements QueryListener {
 
     public List<Receipt> getReceipts() {
         return receipts;
+    }
+
+    /** Returns when each row first arrived, tentative or stable. */
+    public Map<Row, Long> findArrivalTimes() {
+        Map<Row, Long> arrivalTimes = new HashMap<>();
+        for (Receipt receipt : receipts) {
+            receipt.rows().forEach(row -> arrivalTimes.putIfAbsent(row, receipt.time()));
+        }
+        return arrivalTimes;
     }
 
     /** Returns when an attempt to subscribe failed with {@code NOT_FOUND}. */

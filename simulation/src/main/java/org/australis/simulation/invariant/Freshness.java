@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,10 +59,7 @@ final class Freshness implements Invariant {
     /** Returns the first row that was late and the first that never arrived. */
     private static Map<Severity, String> findLateRows(History history, SubscriberHistory subscriber) {
         Map<Severity, String> violations = new EnumMap<>(Severity.class);
-        Map<Row, Long> arrivalTimes = new HashMap<>();
-        for (SubscriberHistory.Receipt receipt : subscriber.getReceipts()) {
-            receipt.rows().forEach(row -> arrivalTimes.putIfAbsent(row, receipt.time()));
-        }
+        Map<Row, Long> arrivalTimes = subscriber.findArrivalTimes();
         for (Row row : listRequiredRows(history, subscriber)) {
             int sendTick = Math.min(
                     InputData.getTick(row.time()) + 1, history.samples().lastKey());
