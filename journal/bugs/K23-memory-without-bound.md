@@ -38,3 +38,5 @@ In one CI run beside a soak and a cluster, the nodes of `StreamLimitTest` (in it
 `RequestMemoryTest.aCatalogThatIsFullOfWideTablesRefusesMoreAndSurvivesAllKindsOfRequestAtOnce` exited with `OutOfMemoryError`. With less load, each passed
 4 of 4 runs on that code, 2 of 2 on a7e854ec and 2 of 2 on 5f09ed5e. The cause was not traced, and the tests are unchanged. One candidate: the 2 s timeout of a partition's
 description ends a request's `ListingAdmission` while the description is still in memory.
+
+The cause of these two failures is in [copies of large messages](../copies-of-large-messages.md), and is removed.

@@ -2,6 +2,7 @@ package org.australis.client.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -34,6 +35,13 @@ public final class StatusJsonWriter {
             throw new UncheckedIOException(exception);
         }
         return text.toString();
+    }
+
+    /** Writes the same text as UTF-8, in parts, and closes {@code output}. */
+    public static void writeStatus(ClusterStatus status, OutputStream output) throws IOException {
+        try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+            new StatusJsonWriter(generator).writeStatus(status);
+        }
     }
 
     private void writeStatus(ClusterStatus status) throws IOException {

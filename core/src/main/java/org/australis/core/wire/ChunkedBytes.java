@@ -1,7 +1,11 @@
 package org.australis.core.wire;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
@@ -73,6 +77,13 @@ public final class ChunkedBytes {
         for (Chunk chunk : chunks) {
             consumer.acceptChunk(chunk.array(), chunk.offset(), chunk.length());
         }
+    }
+
+    /** Returns a stream that reads the chunks without copying them to one array. */
+    public InputStream openStream() {
+        List<InputStream> streams = new ArrayList<>();
+        forEachChunk((array, offset, length) -> streams.add(new ByteArrayInputStream(array, offset, length)));
+        return new SequenceInputStream(Collections.enumeration(streams));
     }
 
     public byte[] toByteArray() {

@@ -1,6 +1,5 @@
 package org.australis.core.wire;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -9,7 +8,10 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import org.australis.core.AustralisException;
@@ -32,22 +34,52 @@ public final class Json {
     private Json() {}
 
     public static byte[] encode(Object value) {
+        return encodeChunks(value).toByteArray();
+    }
+
+    /** Encodes a value of any size, with one copy of its text on the heap and no large array. */
+    public static ChunkedBytes encodeChunks(Object value) {
+        WireWriter writer = WireWriter.createChunked(0);
         try {
-            return MAPPER.writeValueAsBytes(value);
-        } catch (JsonProcessingException exception) {
+            MAPPER.writeValue(new WireOutputStream(writer), value);
+        } catch (IOException exception) {
             throw new IllegalArgumentException(
                     "cannot encode " + value.getClass().getName(), exception);
         }
+        return writer.toChunks();
     }
 
     public static <T> T decode(byte[] bytes, Class<T> type) {
-        try {
-            return MAPPER.readValue(bytes, type);
+        return decodeStream(new ByteArrayInputStream(bytes), type);
+    }
+
+    /** Decodes bytes that are in memory, and closes {@code input}. */
+    public static <T> T decodeStream(InputStream input, Class<T> type) {
+        try (input) {
+            return MAPPER.readValue(input, type);
         } catch (IOException exception) {
             throw new AustralisException(
                     AustralisException.Code.CORRUPT,
                     "malformed " + type.getSimpleName() + ": " + exception.getMessage(),
                     exception);
+        }
+    }
+
+    private static final class WireOutputStream extends OutputStream {
+        private final WireWriter writer;
+
+        WireOutputStream(WireWriter writer) {
+            this.writer = writer;
+        }
+
+        @Override
+        public void write(int value) {
+            writer.writeByte(value);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            writer.writeRaw(bytes, offset, length);
         }
     }
 

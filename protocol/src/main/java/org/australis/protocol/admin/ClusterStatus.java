@@ -76,6 +76,15 @@ public record ClusterStatus(
             long refusedTime,
             long rowsEnd,
             long restoreTime) {
+        /** Shares the values that most streams have in common, which a decoder creates once per stream. */
+        public StreamStatus {
+            table = table.intern();
+            region = region.intern();
+            state = state.intern();
+            abandonedSpans = List.copyOf(abandonedSpans);
+            laterSpans = List.copyOf(laterSpans);
+        }
+
         /** Returns whether {@code time} is in a committed span and after every committed row. */
         public boolean isCommittedEmpty(long time) {
             return time >= rowsEnd

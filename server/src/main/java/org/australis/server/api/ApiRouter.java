@@ -1,5 +1,7 @@
 package org.australis.server.api;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -16,6 +18,7 @@ import org.australis.client.AustralisClient;
 import org.australis.client.json.StatusJsonWriter;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.security.Permission;
 import org.australis.server.http.HttpExchange;
 import org.australis.server.http.HttpHandler;
@@ -23,6 +26,10 @@ import org.australis.server.http.HttpResponses;
 
 /** Maps a request's path to its handler, and serves the simple requests itself. */
 public final class ApiRouter implements HttpHandler {
+    /** The heap that a decoded status holds until its client has read it. */
+    private static final long STATUS_BYTES_PER_STREAM = 256;
+
+    private static final long STATUS_BYTES_PER_QUERY = 2 << 10;
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private final AustralisClient client;
@@ -153,8 +160,15 @@ public final class ApiRouter implements HttpHandler {
     }
 
     private void sendStatus(HttpExchange exchange, String query) {
-        String status = StatusJsonWriter.formatStatus(client.getStatus(query));
-        exchange.respond(HttpResponses.JSON_TYPE, status.getBytes(StandardCharsets.UTF_8));
+        ClusterStatus status = client.getStatus(query);
+        long statusBytes = STATUS_BYTES_PER_STREAM * status.streams().size()
+                + STATUS_BYTES_PER_QUERY * status.queries().size();
+        exchange.reserveResponseMemory(statusBytes);
+        try {
+            StatusJsonWriter.writeStatus(status, exchange.openResponseStream(HttpResponses.JSON_TYPE));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private static String decodePathSegment(String segment) {

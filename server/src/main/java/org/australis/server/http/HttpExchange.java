@@ -36,7 +36,7 @@ public final class HttpExchange {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpExchange.class);
     private static final long WRITE_TIMEOUT_MINUTES = 10;
     /** The limit on connections bounds the smaller responses, so that a probe is answered whatever the load. */
-    private static final int MAX_UNRESERVED_BYTES = 16 << 10;
+    private static final int MAX_UNRESERVED_BYTES = 48 << 10;
 
     private final Channel channel;
     private final HttpRequest request;
@@ -115,11 +115,16 @@ public final class HttpExchange {
         reservation.resize(byteCount);
     }
 
-    public void respond(String contentType, byte[] content) {
-        if (content.length > MAX_UNRESERVED_BYTES) {
-            // The array, its copy in the socket's buffer, and the value that it encodes.
-            reserveMemory(3L * content.length);
+    /** Like {@link #reserveMemory}, but a small response is never refused. */
+    public void reserveResponseMemory(long byteCount) {
+        if (byteCount > MAX_UNRESERVED_BYTES) {
+            reserveMemory(byteCount);
         }
+    }
+
+    public void respond(String contentType, byte[] content) {
+        // The array, its copy in the socket's buffer, and the value that it encodes.
+        reserveResponseMemory(3L * content.length);
         sendResponse(HttpResponses.createResponse(HttpResponseStatus.OK, contentType, content));
     }
 

@@ -5,5 +5,7 @@ enum ResponseType {
     ERROR,
     RESULT,
     /** Asks whether the call is still outstanding. The answer is a request with an empty method name. */
-    CALLER_CHECK
+    CALLER_CHECK,
+    /** A {@link #RESULT} in the zlib format. */
+    COMPRESSED_RESULT
 }

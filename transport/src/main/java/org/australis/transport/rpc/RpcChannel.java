@@ -1,14 +1,17 @@
 package org.australis.transport.rpc;
 
+import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.zip.InflaterInputStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.RpcMethod;
@@ -29,13 +32,13 @@ final class RpcChannel implements SessionHandler {
 
     private record Call<R>(
             RpcMethod<?, R> method,
-            byte[] body,
+            ChunkedBytes body,
             CompletableFuture<R> result,
             Scheduler.Timer timer,
             CallerCheck upstreamCheck) {
-        void complete(byte[] response) {
+        void complete(InputStream response) {
             try {
-                result.complete(Json.decode(response, method.responseType()));
+                result.complete(Json.decodeStream(response, method.responseType()));
             } catch (AustralisException exception) {
                 result.completeExceptionally(exception);
             }
@@ -62,11 +65,11 @@ final class RpcChannel implements SessionHandler {
 
     <R> CompletableFuture<R> call(
             RpcMethod<?, R> method, Object request, long timeoutNanos, CallerCheck upstreamCheck) {
-        byte[] body = Json.encode(request);
-        if (body.length > maxRequestBytes) {
+        ChunkedBytes body = Json.encodeChunks(request);
+        if (body.getSize() > maxRequestBytes) {
             scheduleCloseIfIdle();
             return CompletableFuture.failedFuture(
-                    createSizeError("request", method.name(), body.length, maxRequestBytes));
+                    createSizeError("request", method.name(), body.getSize(), maxRequestBytes));
         }
         long callId = nextCallId++;
         Scheduler.Timer timer = scheduler.schedule(
@@ -95,8 +98,12 @@ final class RpcChannel implements SessionHandler {
         long callId = message.readVarLong();
         switch (message.readEnum(ResponseType.values())) {
             case RESULT -> {
-                byte[] response = message.readBytes();
-                finishCall(callId, call -> call.complete(response));
+                ChunkedBytes response = message.readChunks();
+                finishCall(callId, call -> call.complete(response.openStream()));
+            }
+            case COMPRESSED_RESULT -> {
+                ChunkedBytes response = message.readChunks();
+                finishCall(callId, call -> call.complete(new InflaterInputStream(response.openStream())));
             }
             case ERROR ->
                 fail(
@@ -141,7 +148,7 @@ final class RpcChannel implements SessionHandler {
         session.send(writer -> {
             writer.writeVarLong(callId);
             writer.writeString(call.method().name());
-            writer.writeBytes(call.body());
+            writer.writeChunks(call.body());
         });
     }
 

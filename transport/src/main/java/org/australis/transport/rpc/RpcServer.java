@@ -1,5 +1,8 @@
 package org.australis.transport.rpc;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,10 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.RpcMethod;
@@ -26,7 +32,8 @@ final class RpcServer {
     /** A forwarding node may first wait for its own client to reconnect. */
     private static final long CHECK_TIMEOUT_NANOS = 2 * RemoteScript.CONTACT_TIMEOUT_NANOS;
 
-    private record Registration(RpcMethod<?, ?> method, BiFunction<Caller, byte[], CompletableFuture<?>> handler) {}
+    private record Registration(
+            RpcMethod<?, ?> method, BiFunction<Caller, ChunkedBytes, CompletableFuture<?>> handler) {}
 
     private final Scheduler scheduler;
     private final Consumer<Throwable> failureListener;
@@ -39,7 +46,8 @@ final class RpcServer {
 
     <Q, R> void register(RpcMethod<Q, R> method, BiFunction<Caller, Q, CompletableFuture<R>> handler) {
         Registration registration = new Registration(
-                method, (caller, body) -> handler.apply(caller, Json.decode(body, method.requestType())));
+                method,
+                (caller, body) -> handler.apply(caller, Json.decodeStream(body.openStream(), method.requestType())));
         if (registrations.putIfAbsent(method.name(), registration) != null) {
             throw new IllegalStateException("method " + method.name() + " already has a handler");
         }
@@ -71,8 +79,8 @@ final class RpcServer {
                 return;
             }
             Caller caller = new Caller(session.getPrincipal(), () -> checkCaller(session, callId));
-            invokeHandler(caller, methodName, message.readBytes())
-                    .thenAccept(response -> sendResponse(session, callId, methodName, Json.encode(response)))
+            invokeHandler(caller, methodName, message.readChunks())
+                    .thenAccept(response -> sendResponse(session, callId, methodName, Json.encodeChunks(response)))
                     .exceptionally(failure -> {
                         sendError(session, callId, convertFailure(methodName, failure));
                         return null;
@@ -107,7 +115,7 @@ final class RpcServer {
         return new AustralisException(AustralisException.Code.UNAVAILABLE, "the client's connection has closed");
     }
 
-    private CompletableFuture<?> invokeHandler(Caller caller, String methodName, byte[] body) {
+    private CompletableFuture<?> invokeHandler(Caller caller, String methodName, ChunkedBytes body) {
         Registration registration = registrations.get(methodName);
         if (registration == null) {
             return CompletableFuture.failedFuture(new AustralisException(
@@ -132,21 +140,35 @@ final class RpcServer {
         return new AustralisException(AustralisException.Code.INTERNAL, methodName + " failed: " + cause);
     }
 
-    private static void sendResponse(Session session, long callId, String methodName, byte[] body) {
-        if (body.length > RpcChannel.MAX_RESPONSE_BYTES) {
-            throw RpcChannel.createSizeError("response", methodName, body.length, RpcChannel.MAX_RESPONSE_BYTES);
+    private static void sendResponse(Session session, long callId, String methodName, ChunkedBytes body) {
+        if (body.getSize() > RpcChannel.MAX_RESPONSE_BYTES) {
+            throw RpcChannel.createSizeError("response", methodName, body.getSize(), RpcChannel.MAX_RESPONSE_BYTES);
         }
-        if (body.length > Transport.MAX_FRAME_BYTES && !session.isWritable()) {
+        if (body.getSize() > Transport.MAX_FRAME_BYTES && !session.isWritable()) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
-                    "the response of " + methodName + " has " + body.length
+                    "the response of " + methodName + " has " + body.getSize()
                             + " bytes, and the caller has not read the earlier ones");
         }
+        // A response stays on both heaps until it has been read, even if its call has timed out and been repeated.
+        boolean isCompressed = body.getSize() > Transport.MAX_FRAME_BYTES;
+        ChunkedBytes payload = isCompressed ? compressBody(body) : body;
         session.send(writer -> {
             writer.writeVarLong(callId);
-            writer.writeEnum(ResponseType.RESULT);
-            writer.writeBytes(body);
+            writer.writeEnum(isCompressed ? ResponseType.COMPRESSED_RESULT : ResponseType.RESULT);
+            writer.writeChunks(payload);
         });
+    }
+
+    private static ChunkedBytes compressBody(ChunkedBytes body) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+                DeflaterOutputStream output = new DeflaterOutputStream(bytes, deflater)) {
+            body.openStream().transferTo(output);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return ChunkedBytes.wrapArray(bytes.toByteArray());
     }
 
     private static void sendError(Session session, long callId, AustralisException error) {

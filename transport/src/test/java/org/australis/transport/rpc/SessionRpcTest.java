@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
+import org.australis.core.wire.Json;
 import org.australis.protocol.RpcMethod;
 import org.australis.testkit.SimulatedWorld;
 import org.australis.transport.Endpoint;
@@ -36,6 +38,33 @@ class SessionRpcTest {
         server.rpc().register(ECHO, CompletableFuture::completedFuture);
         assertThat(world.await(callEcho(server, "local"), 0)).isEqualTo("local");
         assertThat(world.getNetwork().getConnectCount()).isZero();
+    }
+
+    /** Measures the live heap when it has been decoded. */
+    record Listing(boolean[] values, long decoderHeapBytes) {
+        Listing {
+            decoderHeapBytes = measureLiveHeapBytes();
+        }
+    }
+
+    @Test
+    void textOfALargeResponseIsNotOnTheHeapWhileItIsDecoded() {
+        RpcMethod<String, Listing> method = new RpcMethod<>("list", String.class, Listing.class);
+        Listing listing = new Listing(new boolean[8 << 20], 0);
+        long responseBytes = Json.encode(listing).length;
+        server.rpc().register(method, _ -> CompletableFuture.completedFuture(listing));
+        long initialBytes = measureLiveHeapBytes();
+
+        Listing response = world.await(server.rpc().call("b", method, "", 2 * SECOND), SECOND);
+
+        assertThat((response.decoderHeapBytes() - initialBytes) / (double) responseBytes)
+                .isLessThan(0.6);
+        assertThat(response.values()).hasSameSizeAs(listing.values());
+    }
+
+    private static long measureLiveHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
     @Test
