@@ -18,12 +18,16 @@ import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.MeasuredLoad;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FeedProvider;
 import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.input.InputService;
+import org.australis.dataflow.input.member.InputServer;
+import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.lane.StepResources;
 import org.australis.dataflow.lane.WorkMeter;
 import org.australis.dataflow.scan.ScanErrors;
@@ -48,6 +52,8 @@ public final class FragmentHost {
     private final ReplicatedCatalog catalog;
     private final StepResources resources;
     private final ScanHost scans;
+    private final InputServer inputServer;
+    private final InputService input;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final ReaderLeases readerLeases;
     private final IngestFloors ingestFloors;
@@ -76,6 +82,8 @@ public final class FragmentHost {
         redoExchange = new RedoExchange(endpoint, replicas);
         resources = new StepResources(endpoint.scheduler(), endpoint.capacities());
         scans = new ScanHost(endpoint, resources, partitions);
+        inputServer = new InputServer(endpoint, partitions, this::recordInputCheckpoint);
+        input = new InputService(endpoint, catalog);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 
@@ -87,6 +95,9 @@ public final class FragmentHost {
                         Service.REPLICA_RECOVERY,
                         _ -> new ReplicaUpload(
                                 this, scheduler, endpoint.capacities().blockBytes()));
+        inputServer.start();
+        Futures.addCallbacks(
+                inputServer.awaitFirstSubscription(), firstScan::complete, firstScan::completeExceptionally);
         LoadMeter meter = new LoadMeter(endpoint.environment().clock());
         endpoint.rpc()
                 .register(
@@ -174,6 +185,14 @@ public final class FragmentHost {
         }
     }
 
+    private void recordInputCheckpoint(String consumerNode, InputRequest.CheckpointReport report) {
+        if (queries.containsKey(report.queryId())) {
+            FragmentId consumer = new FragmentId(report.queryId(), report.stage(), report.partition());
+            consumerCheckpoints.recordDirectReport(
+                    new ConsumerCheckpoints.Replica(consumer, consumerNode), report.time());
+        }
+    }
+
     private boolean leaseRecord(AdminMethods.RecordLease lease) {
         DeployedQuery query = queries.get(lease.queryId());
         boolean mayHaveRetention = query == null || query.getEntry().retentionNanos() != Timestamps.END;
@@ -200,6 +219,7 @@ public final class FragmentHost {
             collectAssignments(query);
         }
         queries.keySet().retainAll(queryIds);
+        input.applyCatalog(snapshot);
         consumerCheckpoints.retainQueries(queryIds);
         scans.retainErrorCounts(queryIds);
         scans.retainQueries(uninterruptedIds::contains);

@@ -6,12 +6,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.InputProgress;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.state.StreamSpan;
 
 /** What scans read from the local member of an ingest partition: its committed and uncommitted rows. */
 public interface PartitionView {
     /** The origin of input that starts no deadline: backlog, and empty spans of a closed or paused stream. */
     long NO_ORIGIN = Long.MIN_VALUE;
+
+    /** For how long after its origin an arrival is remembered. */
+    long ARRIVAL_HISTORY_NANOS = 5 * Timestamps.SECOND;
 
     /** One stream. The getters return its current state in constant time. */
     interface StreamView {
@@ -28,6 +36,9 @@ public interface PartitionView {
 
         /** Returns the first time in {@code (from, limit]} at which a gap in the received spans begins or ends. */
         long findCoverageChange(long from, long limit);
+
+        /** Returns the received spans beyond the committed frontier, in time order and without the abandoned ones. */
+        List<Span> listUncommittedSpans();
 
         /** Returns a time after every committed row. */
         long getRowsEnd();
@@ -61,6 +72,50 @@ public interface PartitionView {
          */
         void onReset();
     }
+
+    /**
+     * A span that has become readable for the first time, and that starts a deadline.
+     *
+     * @param originNanos when the source first sent it, on the local monotonic clock
+     * @param maxRowCount the rows of the segment that it is part of
+     */
+    record LiveArrival(StreamSpan span, long originNanos, int maxRowCount) {}
+
+    /** Some rows of a segment of {@code streams}. In a table without a stream column, that is one stream. */
+    record StreamRows(BitSet streams, Batch rows) {}
+
+    /**
+     * Receives changes for as long as every row that was readable stays readable, and equal to what commits. Callbacks must be
+     * cheap and must not read rows.
+     */
+    interface Observer {
+        void onArrival(LiveArrival arrival);
+
+        /** Committed frontiers, streams or fences have changed. */
+        void onCommit();
+
+        /** Readable uncommitted rows were discarded, or this node no longer serves the partition. The observer has been removed. */
+        void onDiscard();
+    }
+
+    /** Adds an observer, and replays to it the arrivals that were sent in the last {@link #ARRIVAL_HISTORY_NANOS}. */
+    void addObserver(Observer observer);
+
+    void removeObserver(Observer observer);
+
+    TableDefinition getTable();
+
+    /** Returns the committed fences in ascending order of version. The list only grows. */
+    List<PartitionState.Fence> getFences();
+
+    /**
+     * Returns each readable row of {@code span} once, committed or not. Throws UNAVAILABLE if the span is trimmed or must be read
+     * in shorter steps, and LIMIT_EXCEEDED if one timestamp exceeds the memory quota.
+     */
+    List<StreamRows> readStreams(StreamSpan span);
+
+    /** Like {@link #readStreams} for a committed span, without caches and without waiting for the disk. Any thread may call the supplier. */
+    CompletableFuture<Supplier<List<StreamRows>>> readCommittedStreams(StreamSpan span);
 
     /** Returns the streams whose creation is committed, in log order. */
     List<? extends StreamView> getStreams();

@@ -33,12 +33,18 @@ public interface ScanReader {
 
     /**
      * Returns the time before which all streams are committed, and no stream of a later membership version can have rows. It never
-     * decreases. It is {@code BEGINNING} until a member of each region has answered, and {@code END} for a scan without streams.
+     * decreases. It is {@code END} for a scan without streams.
      */
     long getStableFrontier();
 
+    /** Returns {@code END} while a stream is not closed; then the time after their last row, or {@code BEGINNING} if there is none. */
+    long findClosedRowsEnd();
+
     /** Returns, for the regions that have one, the time from which streams that this reader does not know may have rows. */
     Map<String, Long> getStableLimits();
+
+    /** Returns the streams that no member is known to have committed up to {@code time}. */
+    BitSet findUncommittedStreams(long time);
 
     /** Returns what can be read at {@code from}, up to the first time in {@code (from, limit]} at which that changes. */
     InputCoverage findCoverage(long from, long limit);

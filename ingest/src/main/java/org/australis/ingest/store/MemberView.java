@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
@@ -19,12 +18,13 @@ import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.StreamState;
-import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
@@ -35,7 +35,7 @@ import org.australis.ingest.state.StreamSpan;
 
 /** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
 public final class MemberView implements PartitionView {
-    private static final long REPLAY_NANOS = 5 * Timestamps.SECOND;
+
     private static final int MAX_REPLAY_COUNT = 1 << 15;
 
     private static final long RESULT_CACHE_BYTES = 8 << 20;
@@ -43,8 +43,6 @@ public final class MemberView implements PartitionView {
     private static final int STEP_CACHE_COUNT = 64;
     private static final int STEP_BYTES_PER_ROW = 128;
     private static final int BACKLOG_READ_BYTES = 8 << 20;
-
-    private record Arrival(int[] streamIndexes, long from, long to, long originNanos) {}
 
     private record Step(long from, long limit, int maxRowCount) {}
 
@@ -57,7 +55,8 @@ public final class MemberView implements PartitionView {
     private final long sourceTimeoutNanos;
 
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
-    private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
+    private final List<Observer> observers = new CopyOnWriteArrayList<>();
+    private final Deque<LiveArrival> recentArrivals = new ArrayDeque<>();
     private final BatchCache<Span> readResults;
     private final LinkedHashMap<Step, Long> stepEnds = new LinkedHashMap<>();
     /** One per logged stream. The committed streams are a prefix. */
@@ -168,7 +167,8 @@ public final class MemberView implements PartitionView {
     @Override
     public Batch read(long from, long to, BitSet excludedStreams) {
         requireRetained(from, to);
-        Supplier<Batch> reader = () -> store.readRows(from, to, excludedStreams, stepMemory.createCollector());
+        Supplier<Batch> reader = () -> concatenateRows(
+                readStreams(excludeStreams(from, to, excludedStreams)).reversed());
         return excludedStreams.isEmpty()
                 ? readResults
                         .getOrLoad(new Span(from, to), () -> BatchRanges.wrapBatch(reader.get()))
@@ -179,27 +179,39 @@ public final class MemberView implements PartitionView {
 
     @Override
     public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to, BitSet excludedStreams) {
-        requireRetained(from, to);
-        StreamColumns columns = store.getColumns();
-        StepMemory.Collector collector = stepMemory.createCollector();
+        return readCommittedStreams(excludeStreams(from, to, excludedStreams))
+                .thenApply(rows -> () -> concatenateRows(rows.get()));
+    }
+
+    private StreamSpan excludeStreams(long from, long to, BitSet excludedStreams) {
+        BitSet includedStreams = new BitSet();
+        includedStreams.set(0, streams.size());
+        includedStreams.andNot(excludedStreams);
+        return new StreamSpan(includedStreams, from, to);
+    }
+
+    private static Batch concatenateRows(List<StreamRows> parts) {
+        return Batch.concatenate(parts.stream().map(StreamRows::rows).toList());
+    }
+
+    @Override
+    public List<StreamRows> readStreams(StreamSpan span) {
+        requireRetained(span.from(), span.to());
+        SpanCollector collector = new SpanCollector(span, store.getColumns(), stepMemory.createCollector());
+        store.readRows(span, collector);
+        return collector.getRows();
+    }
+
+    @Override
+    public CompletableFuture<Supplier<List<StreamRows>>> readCommittedStreams(StreamSpan span) {
+        requireRetained(span.from(), span.to());
         return readRanges(
-                store.findCommittedRanges(from, to, BACKLOG_READ_BYTES),
-                entry -> {
-                    if (entry.entry() instanceof LogEntry.Segment segment) {
-                        entry.decodeRows()
-                                .visitSlices(
-                                        from,
-                                        to,
-                                        slice -> collector.addRows(
-                                                columns.excludeStreams(segment, slice, excludedStreams)));
-                    }
-                },
-                collector);
+                store.findCommittedRanges(span.from(), span.to(), BACKLOG_READ_BYTES),
+                new SpanCollector(span, store.getColumns(), stepMemory.createCollector()));
     }
 
     /** The entries that overlap a span can be far larger than its rows, so each group of them is sliced before the next is read. */
-    private CompletableFuture<Supplier<Batch>> readRanges(
-            List<EntryRange> ranges, Consumer<EncodedEntry> decoder, StepMemory.Collector collector) {
+    private CompletableFuture<Supplier<List<StreamRows>>> readRanges(List<EntryRange> ranges, SpanCollector collector) {
         int rangeCount = 0;
         long byteCount = 0;
         while (rangeCount < ranges.size() && byteCount < BACKLOG_READ_BYTES) {
@@ -210,17 +222,16 @@ public final class MemberView implements PartitionView {
                         .map(store.getLog()::readEntries)
                         .toList())
                 .thenCompose(entries -> {
-                    Supplier<List<Batch>> slicer = () -> {
-                        entries.forEach(group -> group.forEach(decoder));
-                        return collector.getBatches();
+                    Supplier<List<StreamRows>> slicer = () -> {
+                        entries.forEach(group -> group.forEach(collector::addEntry));
+                        return collector.getRows();
                     };
                     if (remainingRanges.isEmpty()) {
-                        return CompletableFuture.<Supplier<Batch>>completedFuture(
-                                () -> Batch.concatenate(slicer.get()));
+                        return CompletableFuture.completedFuture(slicer);
                     }
                     return scheduler
                             .offloadInBackground(slicer)
-                            .thenCompose(_ -> readRanges(remainingRanges, decoder, collector));
+                            .thenCompose(_ -> readRanges(remainingRanges, collector));
                 });
     }
 
@@ -262,9 +273,34 @@ public final class MemberView implements PartitionView {
     public void addListener(Listener listener) {
         listeners.add(listener);
         removeOldArrivals();
-        for (Arrival arrival : recentArrivals) {
-            listener.onReceive(arrival.streamIndexes(), arrival.from(), arrival.to(), arrival.originNanos());
-        }
+        recentArrivals.forEach(arrival -> notifyListener(listener, arrival));
+    }
+
+    private static void notifyListener(Listener listener, LiveArrival arrival) {
+        StreamSpan span = arrival.span();
+        listener.onReceive(span.streams().stream().toArray(), span.from(), span.to(), arrival.originNanos());
+    }
+
+    @Override
+    public void addObserver(Observer observer) {
+        observers.add(observer);
+        removeOldArrivals();
+        recentArrivals.forEach(observer::onArrival);
+    }
+
+    @Override
+    public void removeObserver(Observer observer) {
+        observers.remove(observer);
+    }
+
+    @Override
+    public TableDefinition getTable() {
+        return store.getColumns().getTable();
+    }
+
+    @Override
+    public List<PartitionState.Fence> getFences() {
+        return store.getCommitted().getFences();
     }
 
     @Override
@@ -296,14 +332,23 @@ public final class MemberView implements PartitionView {
         return stream.hasHole() ? clock.monotonicNanos() - stream.holeProgressNanos : 0;
     }
 
-    /** Removes all listeners and tells them to start again. */
+    /** Removes all listeners and observers, and tells them to start again. */
     public void resetListeners() {
+        List<Observer> removedObservers = List.copyOf(observers);
+        observers.clear();
+        removedObservers.forEach(Observer::onDiscard);
+        notifyMembershipChange();
+    }
+
+    /** Applies the commit of a stream or a fence. Observers stay, since no readable row has changed. */
+    void notifyMembershipChange() {
         frontiers.clear();
         int streamCount = store.getCommitted().getStreams().size();
         committedStreams = List.copyOf(streams.subList(0, streamCount));
         List<Listener> removedListeners = List.copyOf(listeners);
         listeners.clear();
         removedListeners.forEach(Listener::onReset);
+        observers.forEach(Observer::onCommit);
     }
 
     /** Forgets all but the logged segments. */
@@ -339,40 +384,49 @@ public final class MemberView implements PartitionView {
         long now = clock.monotonicNanos();
         for (StreamSpan part : parts) {
             part.streams().stream().forEach(index -> streams.get(index).addSpan(part.from(), part.to(), now));
+            if (segment.abandoned()) {
+                part.streams().stream()
+                        .forEach(index -> streams.get(index).abandonedSpans.add(part.from(), part.to()));
+            }
         }
         frontiers.clear();
         if (originNanos != NO_ORIGIN) {
             recordSourceActivity(segment.streams(), 0);
         }
         for (StreamSpan part : parts) {
-            int[] indexes =
-                    part.streams().get(0, committedStreams.size()).stream().toArray();
+            BitSet indexes = part.streams().get(0, committedStreams.size());
             long finiteEnd = Math.clamp(segment.getFiniteEnd(), part.from(), part.to());
-            notifyArrival(new Arrival(indexes, part.from(), finiteEnd, originNanos));
-            notifyArrival(new Arrival(indexes, finiteEnd, part.to(), NO_ORIGIN));
+            notifyArrival(new LiveArrival(
+                    new StreamSpan(indexes, part.from(), finiteEnd),
+                    segment.abandoned() ? NO_ORIGIN : originNanos,
+                    segment.rowCount()));
+            notifyArrival(new LiveArrival(new StreamSpan(indexes, finiteEnd, part.to()), NO_ORIGIN, 0));
         }
     }
 
     void notifyCommit() {
         frontiers.clear();
         listeners.forEach(Listener::onCommit);
+        observers.forEach(Observer::onCommit);
     }
 
-    private void notifyArrival(Arrival arrival) {
-        if (arrival.from() == arrival.to() || arrival.streamIndexes().length == 0) {
+    private void notifyArrival(LiveArrival arrival) {
+        if (arrival.span().from() == arrival.span().to()
+                || arrival.span().streams().isEmpty()) {
             return;
         }
         if (arrival.originNanos() != NO_ORIGIN) {
+            observers.forEach(observer -> observer.onArrival(arrival));
             recentArrivals.add(arrival);
             removeOldArrivals();
         }
         for (Listener listener : listeners) {
-            listener.onReceive(arrival.streamIndexes(), arrival.from(), arrival.to(), arrival.originNanos());
+            notifyListener(listener, arrival);
         }
     }
 
     private void removeOldArrivals() {
-        long oldestNanos = clock.monotonicNanos() - REPLAY_NANOS;
+        long oldestNanos = clock.monotonicNanos() - ARRIVAL_HISTORY_NANOS;
         while (!recentArrivals.isEmpty()
                 && (recentArrivals.getFirst().originNanos() < oldestNanos
                         || recentArrivals.size() > MAX_REPLAY_COUNT)) {
@@ -386,6 +440,9 @@ public final class MemberView implements PartitionView {
         /** The logged and the offered spans. */
         private final Coverage received;
 
+        /** Unlike those of the log, they outlast a truncation that keeps their segments as offers. */
+        private final SpanSet abandonedSpans = new SpanSet();
+
         private long activityExpiryNanos = Long.MIN_VALUE;
         private long holeProgressNanos = clock.monotonicNanos();
 
@@ -394,6 +451,7 @@ public final class MemberView implements PartitionView {
             definition = logged.getDefinition();
             received = new Coverage(definition.start());
             logged.getCoverage().listSpans().forEach(span -> received.add(span.from(), span.to()));
+            logged.getAbandonedSpans().toList().forEach(span -> abandonedSpans.add(span.from(), span.to()));
         }
 
         void addSpan(long from, long to, long nowNanos) {
@@ -436,6 +494,16 @@ public final class MemberView implements PartitionView {
             return gaps.getFirst().from() > from
                     ? gaps.getFirst().from()
                     : gaps.getFirst().to();
+        }
+
+        @Override
+        public List<Span> listUncommittedSpans() {
+            List<Span> spans = received.intersect(getCommittedFrontier(), Timestamps.END);
+            return abandonedSpans.isEmpty()
+                    ? spans
+                    : spans.stream()
+                            .flatMap(span -> abandonedSpans.findGaps(span.from(), span.to()).stream())
+                            .toList();
         }
 
         @Override

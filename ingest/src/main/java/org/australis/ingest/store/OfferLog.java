@@ -1,9 +1,8 @@
 package org.australis.ingest.store;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
@@ -73,8 +72,7 @@ final class OfferLog {
             long to,
             PartitionState logged,
             StreamColumns columns,
-            BitSet excludedStreams,
-            Consumer<Batch> result) {
+            BiConsumer<LogEntry.Segment, Batch> result) {
         getLog().visitSegments(firstIndex, from, to, (index, segment) -> {
             for (StreamSpan part :
                     logged.findGaps(segment.streams(), Math.max(from, segment.from()), Math.min(to, segment.to()))) {
@@ -82,8 +80,7 @@ final class OfferLog {
                         .visitSlices(
                                 part.from(),
                                 part.to(),
-                                slice -> result.accept(columns.excludeStreams(
-                                        segment, columns.selectRows(segment, slice, part), excludedStreams)));
+                                slice -> result.accept(segment, columns.selectRows(segment, slice, part)));
             }
             return true;
         });

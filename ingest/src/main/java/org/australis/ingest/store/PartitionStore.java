@@ -2,7 +2,6 @@ package org.australis.ingest.store;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -197,7 +196,7 @@ public final class PartitionStore {
         }
         if (committed.getStreams().size() != streamCount
                 || committed.getFences().size() != fenceCount) {
-            view.resetListeners();
+            view.notifyMembershipChange();
             // A member that restarts in a cut-off region can serve only the streams that it knows to be committed.
             writeCheckpoint(() -> {});
         } else {
@@ -315,29 +314,19 @@ public final class PartitionStore {
         offers.getLog().close();
     }
 
-    Batch readRows(long from, long to, BitSet excludedStreams, StepMemory.Collector collector) {
-        log.visitSegments(0, from, to, (index, segment) -> {
-            Consumer<Batch> sink =
-                    range -> collector.addRows(getColumns().excludeStreams(segment, range, excludedStreams));
-            if (from <= segment.firstRowTime() && segment.rowsEnd() <= to) {
-                rows.readRows(index).forEach(sink);
-            } else {
-                rows.readRows(index).visitSlices(from, to, sink);
+    void readRows(StreamSpan span, SpanCollector collector) {
+        log.visitSegments(0, span.from(), span.to(), (index, segment) -> {
+            if (segment.streams().intersects(span.streams())) {
+                collector.addSegment(segment, rows.readRows(index));
             }
             return true;
         });
         if (!offers.isEmpty()) {
-            offers.readUnloggedRows(from, to, logged, getColumns(), excludedStreams, collector::addRows);
+            offers.readUnloggedRows(span.from(), span.to(), logged, getColumns(), collector::addSlice);
         }
         bufferedOffers
-                .findOffers(from, to)
-                .forEach(offer -> offer.rows()
-                        .visitSlices(
-                                from,
-                                to,
-                                slice -> collector.addRows(
-                                        getColumns().excludeStreams(offer.segment(), slice, excludedStreams))));
-        return Batch.concatenate(collector.getBatches().reversed());
+                .findOffers(span.from(), span.to())
+                .forEach(offer -> collector.addSegment(offer.segment(), offer.rows()));
     }
 
     /** Returns the committed segments that may have rows in {@code [from, to)}, as ascending ranges of about {@code rangeBytes}. */

@@ -11,11 +11,11 @@ import org.australis.ingest.log.LogEntry;
  * most trailing zero bits and moves it to a segment edge. Readers that start at different times therefore soon end
  * their steps at the same times.
  */
-final class StepPlanner {
+public final class StepPlanner {
     private StepPlanner() {}
 
     /** {@code segments} are those that may have rows in {@code [from, limit)}. */
-    static long findStepEnd(List<LogEntry.Segment> segments, long from, long limit, int maxRowCount) {
+    public static long findStepEnd(List<LogEntry.Segment> segments, long from, long limit, int maxRowCount) {
         if (estimateRowCount(segments, from, limit) <= maxRowCount) {
             return limit;
         }

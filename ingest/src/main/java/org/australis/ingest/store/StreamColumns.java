@@ -98,16 +98,6 @@ public final class StreamColumns {
         return selected.length == 0 ? Batch.EMPTY : slice.gather(selected, selected.length);
     }
 
-    /** Returns those rows of a segment that belong to none of {@code excludedStreams}. */
-    Batch excludeStreams(LogEntry.Segment segment, Batch rows, BitSet excludedStreams) {
-        if (!segment.streams().intersects(excludedStreams)) {
-            return rows;
-        }
-        BitSet includedStreams = (BitSet) segment.streams().clone();
-        includedStreams.andNot(excludedStreams);
-        return selectRows(segment, rows, new StreamSpan(includedStreams, segment.from(), segment.to()));
-    }
-
     private Column buildColumn(int columnIndex, Function<TableEntry.Stream, String> textGetter) {
         if (columnIndex < 0) {
             return new Column.Ints(new int[0], null);

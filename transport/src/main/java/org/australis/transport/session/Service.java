@@ -14,7 +14,9 @@ public enum Service {
     CATALOG_WATCH,
     REPLICA_RECOVERY,
     /** Carries a connection to a third node. The session layer uses it itself. */
-    RELAY(Permission.STATUS);
+    RELAY(Permission.STATUS),
+    /** Selected rows of an ingest partition, for the node that scans them. */
+    INPUT;
 
     private final Permission permission;
 
@@ -33,6 +35,6 @@ public enum Service {
 
     /** Returns whether a node's answer can hold all rows of one timestamp, which only a memory quota bounds. */
     boolean carriesSegments() {
-        return this == FEED || this == REPLICA_RECOVERY;
+        return this == FEED || this == REPLICA_RECOVERY || this == INPUT;
     }
 }

@@ -1,0 +1,39 @@
+package org.australis.dataflow.input;
+
+import java.util.BitSet;
+import org.australis.core.batch.Batch;
+import org.australis.dataflow.input.wire.EncodedRows;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a block in {@code [from, to)}. Any thread may use it.
+ *
+ * @param streams the only streams whose rows count, or null for all
+ */
+record BlockPart(
+        RowBlock block, long from, long to, @Nullable BitSet streams) {
+    /** Assumes evenly spaced rows. The result is at least 1. */
+    long estimateRowCount() {
+        EncodedRows rows = block.getRows();
+        return isWholeSpan()
+                ? rows.rowCount()
+                : Math.clamp(
+                        (long) (rows.rowCount()
+                                * ((double) to - from)
+                                / ((double) rows.rowsEnd() - rows.firstRowTime())),
+                        1,
+                        rows.rowCount());
+    }
+
+    boolean isWholeSpan() {
+        return from <= block.getRows().firstRowTime() && to >= block.getRows().rowsEnd();
+    }
+
+    /** Returns this part of the block's decoded rows. */
+    Batch cutRows(Batch blockRows) {
+        Batch slice = isWholeSpan() ? blockRows : blockRows.slice(from, to);
+        return streams == null
+                ? slice
+                : block.getMapping().filterRows(slice, block.getVersion().selection(), streams);
+    }
+}

@@ -1,0 +1,139 @@
+package org.australis.dataflow.input;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches what the reads of one partition lack. Waiting reads are served in order, and then the latest read of backlog is continued. */
+final class FetchPlanner {
+    /** One fetch covers at most this many consecutive gaps that differ in their streams. */
+    private static final int MAX_JOINED_GAP_COUNT = 32;
+
+    private final PartitionId partition;
+    private final InputBuffer buffer;
+    private final MemberLinks links;
+    private final Fetcher recentFetcher;
+    private final Fetcher backlogFetcher;
+    private final List<PartitionRead> waitingReads = new ArrayList<>();
+    private @Nullable PartitionRead readAhead;
+
+    FetchPlanner(
+            Endpoint endpoint,
+            PartitionId partition,
+            TableStreams table,
+            InputBuffer buffer,
+            MemberLinks links,
+            Fetcher.Listener listener) {
+        this.partition = partition;
+        this.buffer = buffer;
+        this.links = links;
+        recentFetcher = new Fetcher(endpoint, table, false, listener);
+        backlogFetcher = new Fetcher(endpoint, table, true, listener);
+    }
+
+    List<Fetcher> listFetchers() {
+        return List.of(recentFetcher, backlogFetcher);
+    }
+
+    void addWaitingRead(PartitionRead read) {
+        waitingReads.add(read);
+    }
+
+    void setReadAhead(PartitionRead read) {
+        readAhead = read;
+    }
+
+    /** Returns the unfinished reads that start in {@code [from, to)}. */
+    List<PartitionRead> listWaitingReads(long from, long to) {
+        return waitingReads.stream()
+                .filter(read -> !read.result().isDone()
+                        && read.span().from() >= from
+                        && read.span().from() < to)
+                .toList();
+    }
+
+    void startFetches(SelectionVersion version, long maxBytes) {
+        waitingReads.removeIf(read -> read.result().isDone());
+        for (PartitionRead read : waitingReads) {
+            StreamSpan span = read.span();
+            if (getFetcher(read).isIdle()
+                    && !buffer.findGap(new StreamSpan(span.streams(), span.from(), span.from() + 1), read.filter())
+                            .streams()
+                            .isEmpty()) {
+                fetchGap(read, span.from(), version, maxBytes);
+            }
+        }
+        if (readAhead != null && backlogFetcher.isIdle()) {
+            StreamSpan span = readAhead.span();
+            InputBuffer.Gap gap = buffer.findGap(span, readAhead.filter());
+            long gapStart = gap.streams().isEmpty() ? gap.to() : span.from();
+            if (gapStart < span.to() && countBufferedBytes(readAhead, gapStart) < maxBytes) {
+                fetchGap(readAhead, gapStart, version, maxBytes);
+            }
+            readAhead = null;
+        }
+    }
+
+    private long countBufferedBytes(PartitionRead read, long to) {
+        return buffer
+                .listBlocks(new StreamSpan(read.span().streams(), read.span().from(), to), read.filter())
+                .stream()
+                .mapToLong(block -> block.getRows().estimateBufferedBytes())
+                .sum();
+    }
+
+    private Fetcher getFetcher(PartitionRead read) {
+        return read.isBacklog() ? backlogFetcher : recentFetcher;
+    }
+
+    /** Asks the first member that has some of the streams that {@code read} lacks at {@code from}. */
+    private void fetchGap(PartitionRead read, long from, SelectionVersion version, long maxBytes) {
+        Fetcher fetcher = getFetcher(read);
+        boolean isCommittedOnly = read.filter().isCommittedOnly();
+        List<InputBuffer.Gap> gaps = listConsecutiveGaps(read, from);
+        for (MemberLink link : fetcher.orderLinks(links.listResponsiveLinks())) {
+            BitSet heldStreams = link.getSession()
+                    .findStreams(group -> isCommittedOnly ? group.committedFrontier() > from : group.holdsTime(from));
+            if (heldStreams.intersects(gaps.getFirst().streams())) {
+                heldStreams.and(gaps.stream().map(InputBuffer.Gap::streams).reduce(new BitSet(), BitSets::uniteSets));
+                StreamSpan span = new StreamSpan(
+                        link.getSession().getMapping().toMemberIndexes(heldStreams),
+                        from,
+                        gaps.getLast().to());
+                if (fetcher.hasFailed(link.getNodeName())) {
+                    links.startSearch();
+                }
+                fetcher.startFetch(
+                        link.getNodeName(),
+                        new InputRequest.Fetch(
+                                partition, version.selection(), span, maxBytes, !isCommittedOnly, read.isBacklog()),
+                        version);
+                return;
+            }
+        }
+        if (!links.listResponsiveLinks().isEmpty()) {
+            links.startSearch();
+        }
+    }
+
+    private List<InputBuffer.Gap> listConsecutiveGaps(PartitionRead read, long from) {
+        List<InputBuffer.Gap> gaps = new ArrayList<>();
+        for (long cursor = from;
+                cursor < read.span().to() && gaps.size() < MAX_JOINED_GAP_COUNT;
+                cursor = gaps.getLast().to()) {
+            InputBuffer.Gap gap = buffer.findGap(
+                    new StreamSpan(read.span().streams(), cursor, read.span().to()), read.filter());
+            if (gap.streams().isEmpty()) {
+                break;
+            }
+            gaps.add(gap);
+        }
+        return gaps;
+    }
+}

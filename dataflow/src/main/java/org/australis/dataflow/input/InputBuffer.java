@@ -1,0 +1,141 @@
+package org.australis.dataflow.input;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.state.StreamSpan;
+
+/**
+ * The rows of one partition that a node holds. It has no I/O and no clock. Blocks of different sessions may overlap in any way,
+ * because members cut segments differently; a read takes each stream and instant from one of them.
+ */
+final class InputBuffer {
+    /** The streams that are not buffered from some time up to {@code to}. All others are. */
+    record Gap(BitSet streams, long to) {}
+
+    /** In ascending order of their start. */
+    private final List<RowBlock> blocks = new ArrayList<>();
+
+    /** For each block, the largest end among it and its predecessors. */
+    private final LongArrayList maxEnds = new LongArrayList();
+
+    /** Committed spans without rows, which need no block. */
+    private final StreamSpanSet emptySpans = new StreamSpanSet();
+
+    void addBlock(RowBlock block) {
+        int index = blocks.size();
+        while (index > 0
+                && blocks.get(index - 1).getSpan().from() > block.getSpan().from()) {
+            index--;
+        }
+        blocks.add(index, block);
+        updateMaxEnds(index);
+    }
+
+    void removeBlock(RowBlock block) {
+        int index = blocks.indexOf(block);
+        blocks.remove(index);
+        updateMaxEnds(index);
+    }
+
+    /** Removes and returns the blocks that end by {@code time}. */
+    List<RowBlock> removeBlocksBefore(long time) {
+        List<RowBlock> removedBlocks = blocks.stream()
+                .takeWhile(block -> block.getSpan().from() < time)
+                .filter(block -> block.getSpan().to() <= time)
+                .toList();
+        if (!removedBlocks.isEmpty()) {
+            blocks.removeIf(block -> block.getSpan().to() <= time);
+            updateMaxEnds(0);
+        }
+        return removedBlocks;
+    }
+
+    /** Records spans that have no rows on any member. */
+    void addEmptySpans(List<StreamSpan> spans) {
+        boolean hasChanged = false;
+        for (StreamSpan span : spans) {
+            hasChanged |= !emptySpans.addSpan(span).isEmpty();
+        }
+        if (hasChanged) {
+            emptySpans.mergeGroups();
+        }
+    }
+
+    /** Returns which streams of {@code span} are not buffered at its start, and up to when that stays so. */
+    Gap findGap(StreamSpan span, BlockFilter filter) {
+        StreamSpanSet gaps = subtractEmptySpans(span);
+        long change = span.from();
+        for (int index = findFirstIndex(span.from()); index < blocks.size() && !gaps.isEmpty(); index++) {
+            RowBlock block = blocks.get(index);
+            if (block.getSpan().from() > change) {
+                change = block.getSpan().from();
+                if (change > gaps.findChange(span.from(), span.to())) {
+                    break;
+                }
+            }
+            if (filter.acceptsBlock(block)) {
+                gaps.removeSpan(block.getSpan());
+            }
+        }
+        return new Gap(gaps.findStreams(span.from()), gaps.findChange(span.from(), span.to()));
+    }
+
+    /** Returns the blocks that overlap {@code span}, in ascending order of their start. */
+    List<RowBlock> listBlocks(StreamSpan span, BlockFilter filter) {
+        List<RowBlock> result = new ArrayList<>();
+        for (int index = findFirstIndex(span.from());
+                index < blocks.size() && blocks.get(index).getSpan().from() < span.to();
+                index++) {
+            RowBlock block = blocks.get(index);
+            if (block.getSpan().to() > span.from()
+                    && block.getSpan().streams().intersects(span.streams())
+                    && filter.acceptsBlock(block)) {
+                result.add(block);
+            }
+        }
+        return result;
+    }
+
+    /** Passes on disjoint parts of blocks that cover what is buffered of {@code span}. It prefers vouched rows. */
+    void visitParts(StreamSpan span, BlockFilter filter, BiConsumer<RowBlock, StreamSpan> visitor) {
+        StreamSpanSet gaps = subtractEmptySpans(span);
+        List<RowBlock> candidates = listBlocks(span, filter);
+        candidates.sort(Comparator.comparing(RowBlock::updateState));
+        candidates.forEach(block -> gaps.removeSpan(block.getSpan()).forEach(part -> visitor.accept(block, part)));
+    }
+
+    private StreamSpanSet subtractEmptySpans(StreamSpan span) {
+        StreamSpanSet rest = StreamSpanSet.copyOf(span);
+        emptySpans.intersectSpan(span).forEach(rest::removeSpan);
+        return rest;
+    }
+
+    /** Returns the index of the first block that ends after {@code time}. */
+    private int findFirstIndex(long time) {
+        int low = 0;
+        int high = blocks.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (maxEnds.getLong(middle) > time) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    private void updateMaxEnds(int firstIndex) {
+        maxEnds.size(blocks.size());
+        long maxEnd = firstIndex == 0 ? Timestamps.BEGINNING : maxEnds.getLong(firstIndex - 1);
+        for (int index = firstIndex; index < blocks.size(); index++) {
+            maxEnd = Math.max(maxEnd, blocks.get(index).getSpan().to());
+            maxEnds.set(index, maxEnd);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package org.australis.dataflow.input;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.ScanMembers;
+import org.australis.core.io.Scheduler;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.transport.Endpoint;
+
+/** The reading end of the input protocol on one node. */
+public final class InputService implements InputProvider {
+    /** Urgent readers have sessions of their own, since those go to every member. */
+    private record TableKey(String table, boolean isUrgent) {}
+
+    private final Endpoint endpoint;
+    private final MemberDirectory directory;
+    private final BufferMemory memory;
+    private final RowDecoder decoder;
+    private final Map<TableKey, TableInput> tables = new LinkedHashMap<>();
+    private final List<Scheduler.Timer> timers = new ArrayList<>();
+
+    InputService(Endpoint endpoint, MemberDirectory directory) {
+        this.endpoint = endpoint;
+        this.directory = directory;
+        memory = new BufferMemory(
+                endpoint.environment().clock(), endpoint.capacities().heapBytes());
+        decoder = new RowDecoder(endpoint.capacities().heapBytes());
+    }
+
+    /** Creates a service whose owner passes each change of {@code catalog} to {@link #applyCatalog}. */
+    public InputService(Endpoint endpoint, Catalog catalog) {
+        this(endpoint, (partition, queryId) -> listCandidates(endpoint, catalog.getSnapshot(), partition, queryId));
+    }
+
+    @Override
+    public ScanReader openReader(DeployedQuery query, int scan, ScanReader.Listener listener) {
+        return openReader(ScanScope.describeScan(query, scan), listener);
+    }
+
+    ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
+        if (timers.isEmpty()) {
+            timers.add(
+                    endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::poll));
+            timers.add(endpoint.scheduler()
+                    .scheduleRepeatedly(endpoint.timeouts().failureTimeoutNanos(), decoder::evictIdleBatches));
+        }
+        return tables.computeIfAbsent(
+                        new TableKey(scope.table().definition().name(), scope.isUrgent()),
+                        _ -> new TableInput(endpoint, directory, memory, decoder, scope))
+                .openReader(scope, listener);
+    }
+
+    public void applyCatalog(CatalogSnapshot snapshot) {
+        tables.forEach((key, input) -> {
+            TableEntry entry = snapshot.find(TableEntry.KIND, key.table());
+            if (entry != null) {
+                input.applyTable(entry);
+            }
+            input.updateCandidates();
+        });
+    }
+
+    /** Returns the size of the encoded rows in all buffers. */
+    long getBufferedBytes() {
+        return memory.getByteCount();
+    }
+
+    private void poll() {
+        tables.values().forEach(TableInput::poll);
+        tables.values().removeIf(TableInput::isUnused);
+        memory.evictExpiredBlocks();
+        if (tables.isEmpty()) {
+            timers.forEach(Scheduler.Timer::cancel);
+            timers.clear();
+        }
+    }
+
+    /** A standby serves only its own region. */
+    private static List<String> listCandidates(
+            Endpoint endpoint, CatalogSnapshot snapshot, PartitionId id, long queryId) {
+        PartitionEntry partition = snapshot.find(PartitionEntry.KIND, id.toString());
+        if (partition == null) {
+            return List.of();
+        }
+        List<String> candidates = new ArrayList<>(ScanMembers.listByPreference(endpoint.config(), partition, queryId));
+        if (id.region().equals(endpoint.region())) {
+            candidates.addAll(partition.listActiveStandbys(snapshot));
+        }
+        return candidates;
+    }
+}

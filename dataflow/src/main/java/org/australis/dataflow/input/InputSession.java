@@ -1,0 +1,134 @@
+package org.australis.dataflow.input;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.dataflow.input.wire.InputMessage;
+import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.state.StreamSpan;
+
+/**
+ * What one member has reported in one uninterrupted session. It has no I/O. Its sets of streams hold indexes of the catalog.
+ *
+ * <pre>
+ * OPENING --first progress--> LIVE
+ * OPENING, LIVE --close--> CLOSED
+ * </pre>
+ */
+final class InputSession {
+    enum State {
+        OPENING,
+        LIVE,
+        CLOSED
+    }
+
+    private final List<InputMessage.Fence> fences = new ArrayList<>();
+    private final List<StreamSpan> closedSpans = new ArrayList<>();
+    private State state = State.OPENING;
+    private StreamMapping mapping;
+    private List<StreamGroup> memberGroups = List.of();
+    private List<StreamGroup> groups = List.of();
+    private BitSet reportedStreams = new BitSet();
+
+    InputSession(TableStreams table) {
+        mapping = new StreamMapping(table, List.of());
+    }
+
+    State getState() {
+        return state;
+    }
+
+    /** Returns another object after each change of the streams, the fences or the catalog. */
+    StreamMapping getMapping() {
+        return mapping;
+    }
+
+    List<StreamGroup> getGroups() {
+        return groups;
+    }
+
+    void applyMembership(InputMessage.Membership membership) {
+        mapping = mapping.addStreams(membership.addedStreams());
+        fences.addAll(membership.addedFences());
+        closedSpans.addAll(membership.closedSpans());
+    }
+
+    void applyProgress(InputMessage.Progress progress) {
+        if (state != State.CLOSED) {
+            state = State.LIVE;
+            memberGroups = progress.groups();
+            translateGroups();
+        }
+    }
+
+    void applyTable(TableStreams table) {
+        mapping = mapping.withTable(table);
+        translateGroups();
+    }
+
+    /** Freezes the frontiers. They still vouch for the rows below them. */
+    void close() {
+        state = State.CLOSED;
+    }
+
+    /** Returns the smallest committed frontier of {@code streams}, or {@code BEGINNING} if the member's log lacks one of them. */
+    long findCommittedFrontier(BitSet streams) {
+        long frontier = BitSets.isSubset(streams, reportedStreams) ? Timestamps.END : Timestamps.BEGINNING;
+        for (StreamGroup group : groups) {
+            if (group.committedFrontier() < frontier && group.streams().intersects(streams)) {
+                frontier = group.committedFrontier();
+            }
+        }
+        return frontier;
+    }
+
+    /** Returns the smallest time of the fences after {@code membershipVersion}, or {@code END}. */
+    long findFenceTime(long membershipVersion) {
+        return fences.stream()
+                .filter(fence -> fence.membershipVersion() > membershipVersion)
+                .mapToLong(InputMessage.Fence::time)
+                .reduce(Timestamps.END, Math::min);
+    }
+
+    /** Returns the time after the last row of some closed streams, or {@code BEGINNING} if they have none. */
+    long findRowsEnd(BitSet closedStreams) {
+        BitSet memberIndexes = mapping.toMemberIndexes(closedStreams);
+        return closedSpans.stream()
+                .filter(span -> span.streams().intersects(memberIndexes))
+                .mapToLong(StreamSpan::from)
+                .reduce(Timestamps.BEGINNING, Math::max);
+    }
+
+    BitSet findStreams(Predicate<StreamGroup> condition) {
+        BitSet streams = new BitSet();
+        for (StreamGroup group : groups) {
+            if (condition.test(group)) {
+                streams.or(group.streams());
+            }
+        }
+        return streams;
+    }
+
+    /** Returns those streams of {@code span} of which the member lacks some part. */
+    BitSet findLackingStreams(StreamSpan span) {
+        return BitSets.subtractSet(
+                span.streams(),
+                findStreams(
+                        group -> group.holdsTime(span.from()) && group.findHoldingChange(span.from()) >= span.to()));
+    }
+
+    private void translateGroups() {
+        groups = memberGroups.stream()
+                .map(group -> new StreamGroup(
+                        mapping.toTableIndexes(group.streams()),
+                        group.committedFrontier(),
+                        group.rowsEnd(),
+                        group.activity(),
+                        group.uncommittedSpans()))
+                .toList();
+        reportedStreams = findStreams(_ -> true);
+    }
+}

@@ -1,0 +1,174 @@
+package org.australis.dataflow.input;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.InputMessage;
+import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** A node's sessions, fetches and buffered rows for one partition. The readers of a {@link TableInput} share it. */
+final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, BufferMemory.Owner {
+    private final PartitionId id;
+    private final BufferMemory memory;
+    private final Runnable changeListener;
+    private final InputBuffer buffer = new InputBuffer();
+    private final LiveSpans liveSpans = new LiveSpans();
+    private final MemberLinks links;
+    private final FetchPlanner fetches;
+    private final List<PartitionReader> readers = new ArrayList<>();
+    private final List<InputRequest.CheckpointReport> unsentReports = new ArrayList<>();
+    private int knownStreamCount;
+
+    PartitionInput(
+            Endpoint endpoint,
+            PartitionId id,
+            TableStreams table,
+            InputDemand demand,
+            BufferMemory memory,
+            Runnable changeListener) {
+        this.id = id;
+        this.memory = memory;
+        this.changeListener = changeListener;
+        links = new MemberLinks(endpoint, id, table, demand, this);
+        fetches = new FetchPlanner(endpoint, id, table, buffer, links, this);
+        applyTable(table);
+    }
+
+    PartitionId getId() {
+        return id;
+    }
+
+    InputBuffer getBuffer() {
+        return buffer;
+    }
+
+    LiveSpans getLiveSpans() {
+        return liveSpans;
+    }
+
+    MemberLinks getLinks() {
+        return links;
+    }
+
+    FetchPlanner getFetches() {
+        return fetches;
+    }
+
+    List<PartitionReader> getReaders() {
+        return readers;
+    }
+
+    void addReader(PartitionReader reader) {
+        readers.add(reader);
+        links.listLinks().forEach(link -> reader.applySession(link.getSession()));
+    }
+
+    void removeReader(PartitionReader reader) {
+        readers.remove(reader);
+    }
+
+    /** The next poll sends the report, together with those of the other fragments. */
+    void addCheckpointReport(InputRequest.CheckpointReport report) {
+        unsentReports.add(report);
+    }
+
+    void applyTable(TableStreams table) {
+        BitSet addedStreams = new BitSet();
+        for (; knownStreamCount < table.getStreams().size(); knownStreamCount++) {
+            addedStreams.set(
+                    knownStreamCount,
+                    table.getStreams().get(knownStreamCount).region().equals(id.region()));
+        }
+        buffer.addEmptySpans(StreamSpan.collect(
+                addedStreams,
+                index -> List.of(new Span(
+                        Timestamps.BEGINNING, table.getStreams().get(index).start()))));
+        links.applyTable(table);
+        fetches.listFetchers().forEach(fetcher -> fetcher.applyTable(table));
+    }
+
+    /** Releases the rows that every reader has passed, and runs the timeouts. See {@link MemberLinks#updateLinks}. */
+    void poll(long nowNanos, long dueFrontier) {
+        BitSet streams = new BitSet();
+        long neededFrom = Timestamps.END;
+        for (PartitionReader reader : readers) {
+            streams.or(reader.getStreams());
+            neededFrom = Math.min(neededFrom, reader.getNeededFrom());
+        }
+        liveSpans.removeExpired(nowNanos);
+        if (!readers.isEmpty()) {
+            buffer.removeBlocksBefore(neededFrom).forEach(memory::releaseBlock);
+            links.updateLinks(streams, neededFrom, dueFrontier, liveSpans);
+        }
+        if (!unsentReports.isEmpty()) {
+            links.listLinks().forEach(link -> link.sendRequest(new InputRequest.CheckpointReports(unsentReports)));
+            unsentReports.clear();
+        }
+        fetches.listFetchers().forEach(fetcher -> fetcher.checkTimeouts(links::mayRespond));
+    }
+
+    void close() {
+        links.close();
+        fetches.listFetchers().forEach(Fetcher::close);
+        buffer.removeBlocksBefore(Timestamps.END).forEach(memory::releaseBlock);
+    }
+
+    @Override
+    public void onLiveSpan(StreamSpan span, long originNanos, @Nullable RowBlock block) {
+        if (block != null) {
+            onFetchedBlock(block, false);
+        }
+        for (StreamSpan part : liveSpans.addSpan(span, originNanos)) {
+            readers.forEach(reader -> reader.reportLiveSpan(part, originNanos));
+        }
+    }
+
+    @Override
+    public void onSessionChange(InputSession session) {
+        buffer.addEmptySpans(session.getGroups().stream()
+                .filter(group -> !group.activity().expectsInput())
+                .map(group -> new StreamSpan(group.streams(), group.rowsEnd(), group.committedFrontier()))
+                .toList());
+        readers.forEach(reader -> reader.applySession(session));
+        changeListener.run();
+    }
+
+    @Override
+    public void onFetchedBlock(RowBlock block, boolean isBacklog) {
+        memory.addBlock(block, this, isBacklog);
+        buffer.addBlock(block);
+        changeListener.run();
+    }
+
+    @Override
+    public void onFetchEnd(String nodeName, long time, InputMessage outcome) {
+        if (outcome instanceof InputMessage.Trimmed trimmed) {
+            fetches.listWaitingReads(time, trimmed.readableFrom())
+                    .forEach(read -> read.reader().getRefusals().addRefusal(nodeName, trimmed));
+        } else if (outcome instanceof InputMessage.FetchFailure failure) {
+            fetches.listWaitingReads(time, time + 1)
+                    .forEach(read -> read.result()
+                            .completeExceptionally(
+                                    new AustralisException(AustralisException.Code.LIMIT_EXCEEDED, failure.reason())));
+        }
+        changeListener.run();
+    }
+
+    @Override
+    public boolean isAwaited(RowBlock block) {
+        return !fetches.listWaitingReads(block.getSpan().from(), block.getSpan().to())
+                .isEmpty();
+    }
+
+    @Override
+    public void evictBlock(RowBlock block) {
+        buffer.removeBlock(block);
+    }
+}

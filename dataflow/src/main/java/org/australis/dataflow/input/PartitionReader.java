@@ -1,0 +1,159 @@
+package org.australis.dataflow.input;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.state.StreamSpan;
+
+/** What one scan knows of its streams in one partition. */
+final class PartitionReader {
+    private final Clock clock;
+    private final ScanScope scope;
+    private final PartitionInput input;
+    private final BitSet streams;
+    private final ScanReader.Listener listener;
+    private final Refusals refusals;
+
+    /** The mapping of each session for which {@link #stableLimit} accounts. Computing a limit takes a pass over the streams. */
+    private final Map<InputSession, StreamMapping> appliedMappings = new HashMap<>();
+
+    private long stableLimit = Timestamps.END;
+    private long stableFrontier = Timestamps.BEGINNING;
+    private long committedFrontier = Timestamps.BEGINNING;
+    private long closedRowsEnd = Timestamps.END;
+    private long neededFrom = Timestamps.BEGINNING;
+    private long newestOriginNanos = Long.MIN_VALUE;
+    private long lastProgressNanos = Long.MIN_VALUE;
+
+    PartitionReader(Clock clock, ScanScope scope, PartitionInput input, BitSet streams, ScanReader.Listener listener) {
+        this.clock = clock;
+        this.scope = scope;
+        this.input = input;
+        this.streams = streams;
+        this.listener = listener;
+        refusals = new Refusals(input.getLinks());
+        // A scan reads a partition only from its first stream there.
+        stableFrontier = streams.stream()
+                .mapToLong(index -> scope.table().streams().get(index).start())
+                .min()
+                .orElseThrow();
+    }
+
+    long getQueryId() {
+        return scope.queryId();
+    }
+
+    PartitionInput getInput() {
+        return input;
+    }
+
+    BitSet getStreams() {
+        return streams;
+    }
+
+    Refusals getRefusals() {
+        return refusals;
+    }
+
+    long getStableLimit() {
+        return stableLimit;
+    }
+
+    long getStableFrontier() {
+        return stableFrontier;
+    }
+
+    /** See {@link ScanReader#findClosedRowsEnd}. */
+    long findClosedRowsEnd() {
+        return closedRowsEnd;
+    }
+
+    /** Returns when the newest live span was sent. */
+    long getNewestOriginNanos() {
+        return newestOriginNanos;
+    }
+
+    /** Returns when a live span or a commit was last reported. */
+    long getLastProgressNanos() {
+        return lastProgressNanos;
+    }
+
+    /** Returns the time before which the scan is not expected to read again. */
+    long getNeededFrom() {
+        return neededFrom;
+    }
+
+    void recordCommittedRead(long from) {
+        neededFrom = Timestamps.subtract(from, scope.lookback());
+    }
+
+    /** Advances the stable frontier by that of one session, up to the limit that the same session has reported before it. */
+    void applySession(InputSession session) {
+        if (session.getState() != InputSession.State.LIVE) {
+            appliedMappings.remove(session);
+            return;
+        }
+        if (!session.getMapping().equals(appliedMappings.put(session, session.getMapping()))) {
+            stableLimit = Math.min(stableLimit, scope.findStableLimit(session));
+        }
+        long frontier = session.findCommittedFrontier(streams);
+        if (frontier > committedFrontier) {
+            lastProgressNanos = committedFrontier == Timestamps.BEGINNING ? lastProgressNanos : clock.monotonicNanos();
+            committedFrontier = frontier;
+            closedRowsEnd = frontier == Timestamps.END ? session.findRowsEnd(streams) : Timestamps.END;
+        }
+        stableFrontier = Math.max(stableFrontier, Math.min(frontier, stableLimit));
+    }
+
+    void reportLiveSpan(StreamSpan span, long originNanos) {
+        if (span.streams().intersects(streams)) {
+            newestOriginNanos = Math.max(newestOriginNanos, originNanos);
+            lastProgressNanos = clock.monotonicNanos();
+            listener.onLiveSpan(
+                    span.streams().equals(streams) ? streams : BitSets.intersectSets(span.streams(), streams),
+                    span.from(),
+                    span.to(),
+                    originNanos);
+        }
+    }
+
+    /** See {@link ScanReader#findCoverage}. */
+    InputCoverage findCoverage(long from, long limit, BlockFilter filter) {
+        InputBuffer.Gap gap = input.getBuffer().findGap(new StreamSpan(streams, from, limit), filter);
+        if (gap.streams().isEmpty()) {
+            return new InputCoverage(gap.to(), streams, gap.streams());
+        }
+        StreamSpanSet absentSpans = StreamSpanSet.copyOf(new StreamSpan(gap.streams(), from, gap.to()));
+        for (MemberLink link : input.getLinks().listResponsiveLinks()) {
+            for (StreamGroup group : link.getSession().getGroups()) {
+                if (group.getLiveFrontier() > from) {
+                    absentSpans.removeSpan(
+                            new StreamSpan(group.streams(), Timestamps.BEGINNING, group.committedFrontier()));
+                    group.uncommittedSpans()
+                            .forEach(span ->
+                                    absentSpans.removeSpan(new StreamSpan(group.streams(), span.from(), span.to())));
+                }
+            }
+        }
+        return new InputCoverage(
+                absentSpans.findChange(from, gap.to()),
+                BitSets.subtractSet(streams, gap.streams()),
+                BitSets.subtractSet(gap.streams(), absentSpans.findStreams(from)));
+    }
+
+    /** Returns the streams that no member is known to have committed up to {@code time}. */
+    BitSet findUncommittedStreams(long time) {
+        BitSet result = committedFrontier >= time ? new BitSet() : BitSets.copySet(streams);
+        if (!result.isEmpty()) {
+            input.getLinks()
+                    .listLinks()
+                    .forEach(link ->
+                            result.andNot(link.getSession().findStreams(group -> group.committedFrontier() >= time)));
+        }
+        return result;
+    }
+}

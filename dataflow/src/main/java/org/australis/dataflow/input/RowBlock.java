@@ -1,0 +1,77 @@
+package org.australis.dataflow.input;
+
+import java.util.BitSet;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.dataflow.input.wire.EncodedRows;
+import org.australis.ingest.state.StreamSpan;
+
+/**
+ * All selected rows of some streams in a span, as one member sent them.
+ *
+ * <pre>
+ * UNCOMMITTED --its own session's frontier passes it--> VOUCHED
+ * UNCOMMITTED --its session closes before that--> ORPHANED
+ * </pre>
+ */
+final class RowBlock {
+    /** In the order in which reads prefer them. */
+    enum State {
+        VOUCHED,
+        UNCOMMITTED,
+        ORPHANED
+    }
+
+    private final InputSession session;
+    private final StreamMapping mapping;
+    private final SelectionVersion version;
+    private final StreamSpan span;
+    private final boolean hasUnlistedStreams;
+    private final EncodedRows rows;
+    private State state;
+
+    /** {@code memberSpan} has the stream indexes of the session's member. */
+    RowBlock(InputSession session, SelectionVersion version, StreamSpan memberSpan, EncodedRows rows, State state) {
+        this.session = session;
+        this.version = version;
+        this.rows = rows;
+        this.state = state;
+        mapping = session.getMapping();
+        span = new StreamSpan(mapping.toTableIndexes(memberSpan.streams()), memberSpan.from(), memberSpan.to());
+        hasUnlistedStreams = span.streams().cardinality() < memberSpan.streams().cardinality();
+    }
+
+    /** Applies the transitions that are due. Only the event loop may call it. */
+    State updateState() {
+        if (state == State.UNCOMMITTED && session.findCommittedFrontier(span.streams()) >= span.to()) {
+            state = State.VOUCHED;
+        } else if (state == State.UNCOMMITTED && session.getState() == InputSession.State.CLOSED) {
+            state = State.ORPHANED;
+        }
+        return state;
+    }
+
+    InputSession getSession() {
+        return session;
+    }
+
+    StreamMapping getMapping() {
+        return mapping;
+    }
+
+    SelectionVersion getVersion() {
+        return version;
+    }
+
+    StreamSpan getSpan() {
+        return span;
+    }
+
+    EncodedRows getRows() {
+        return rows;
+    }
+
+    /** Returns whether every row belongs to one of {@code streams}. */
+    boolean hasOnlyStreams(BitSet streams) {
+        return !hasUnlistedStreams && BitSets.isSubset(span.streams(), streams);
+    }
+}

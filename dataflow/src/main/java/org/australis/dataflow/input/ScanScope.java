@@ -1,0 +1,64 @@
+package org.australis.dataflow.input;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.selection.Selection;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.engine.plan.QueryPlan;
+
+/**
+ * What one scan reads at one membership version. Stable output depends on every field but the last three.
+ *
+ * @param streams those that the catalog lists for the scan
+ * @param matcher whether the scan's own condition accepts rows of a stream
+ * @param isFinal whether the scan has ended with its streams, and ignores later streams and fences
+ * @param rowsEnd later rows cannot affect the span of the query's version
+ * @param selection without a restriction of streams, which the reader applies itself
+ * @param isUrgent see {@link InputDemand}
+ */
+record ScanScope(
+        long queryId,
+        TableEntry table,
+        List<TableEntry.Stream> streams,
+        Predicate<TableEntry.Stream> matcher,
+        boolean isFinal,
+        long rowsEnd,
+        Selection selection,
+        long lookback,
+        long deadlineNanos,
+        boolean isUrgent) {
+    static ScanScope describeScan(DeployedQuery query, int scan) {
+        QueryEntry entry = query.getEntry();
+        TableEntry table = query.getTable(scan);
+        return new ScanScope(
+                entry.id(),
+                table,
+                query.getStreams().scans().get(scan).streams(),
+                stream -> query.matchesStream(scan, stream),
+                entry.scans().get(scan).lastMembershipVersion() < table.membershipVersion(),
+                entry.span().to(),
+                query.getSelection(scan).withStreams(null),
+                query.getScan(scan).lookback(),
+                entry.stages()
+                        .get(query.findConsumerStage(new QueryPlan.StageInput(true, scan)))
+                        .deadlineNanos(),
+                !query.allowsFailover());
+    }
+
+    /**
+     * Returns the time beyond which the frontiers of {@code session} allow no stable output: its first fence of a later version, or
+     * the start of its first matching stream of one. Earlier releases created streams without a fence at their start.
+     */
+    long findStableLimit(InputSession session) {
+        return isFinal
+                ? Timestamps.END
+                : session.getMapping().getMemberStreams().stream()
+                        .filter(stream ->
+                                stream.membershipVersion() > table.membershipVersion() && matcher.test(stream))
+                        .mapToLong(TableEntry.Stream::start)
+                        .reduce(session.findFenceTime(table.membershipVersion()), Math::min);
+    }
+}

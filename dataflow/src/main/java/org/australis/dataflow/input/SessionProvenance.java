@@ -1,0 +1,22 @@
+package org.australis.dataflow.input;
+
+import java.util.BitSet;
+import java.util.Map;
+
+/** For each session, the streams whose unvouched rows a read took from it. */
+record SessionProvenance(Map<InputSession, BitSet> streamsBySession, boolean hasOrphanedRows) implements Provenance {
+    @Override
+    public boolean vouchesFor(long to) {
+        return !hasOrphanedRows
+                && streamsBySession.entrySet().stream()
+                        .allMatch(entry -> entry.getKey().findCommittedFrontier(entry.getValue()) >= to);
+    }
+
+    @Override
+    public boolean canVouchFor(long to) {
+        return !hasOrphanedRows
+                && streamsBySession.entrySet().stream()
+                        .allMatch(entry -> entry.getKey().getState() != InputSession.State.CLOSED
+                                || entry.getKey().findCommittedFrontier(entry.getValue()) >= to);
+    }
+}

@@ -1,0 +1,86 @@
+package org.australis.dataflow.input;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.Schema;
+import org.australis.core.selection.Selection;
+import org.australis.ingest.store.StreamColumns;
+import org.jspecify.annotations.Nullable;
+
+/** Relates the stream indexes of a member's log to those of the catalog. It is immutable, and any thread may use it. */
+final class StreamMapping {
+    private final TableStreams table;
+    private final List<TableEntry.Stream> memberStreams;
+    private final int[] tableIndexes;
+    private @Nullable StreamColumns columns;
+
+    StreamMapping(TableStreams table, List<TableEntry.Stream> memberStreams) {
+        this.table = table;
+        this.memberStreams = memberStreams;
+        tableIndexes = memberStreams.stream().mapToInt(table::findIndex).toArray();
+    }
+
+    StreamMapping addStreams(List<TableEntry.Stream> addedStreams) {
+        return new StreamMapping(
+                table,
+                Stream.concat(memberStreams.stream(), addedStreams.stream()).toList());
+    }
+
+    StreamMapping withTable(TableStreams newTable) {
+        return new StreamMapping(newTable, memberStreams);
+    }
+
+    Schema getSchema() {
+        return table.getDefinition().schema();
+    }
+
+    List<TableEntry.Stream> getMemberStreams() {
+        return memberStreams;
+    }
+
+    /** Omits the streams that this node's catalog does not list yet. */
+    BitSet toTableIndexes(BitSet memberIndexes) {
+        BitSet result = new BitSet();
+        for (int index = memberIndexes.length() - 1; index >= 0; index = memberIndexes.previousSetBit(index - 1)) {
+            if (tableIndexes[index] >= 0) {
+                result.set(tableIndexes[index]);
+            }
+        }
+        return result;
+    }
+
+    BitSet toMemberIndexes(BitSet streams) {
+        BitSet result = new BitSet();
+        for (int index = 0; index < tableIndexes.length; index++) {
+            result.set(index, tableIndexes[index] >= 0 && streams.get(tableIndexes[index]));
+        }
+        return result;
+    }
+
+    /** Returns those rows whose value in {@code streamColumn} names one of {@code streams}, which are indexes of the catalog. */
+    Batch filterRows(Batch rows, Selection selection, BitSet streams) {
+        if (rows.isEmpty()) {
+            return rows;
+        }
+        Column streamColumn =
+                rows.getColumn(selection.columns().indexOf(table.getDefinition().streamColumn()));
+        StreamColumns streamColumns = getColumns();
+        BitSet memberIndexes = toMemberIndexes(streams);
+        int[] selectedRows = IntStream.range(0, rows.rowCount())
+                .filter(row -> memberIndexes.get(streamColumns.findStreamIndex(streamColumn, row)))
+                .toArray();
+        return selectedRows.length == 0 ? Batch.EMPTY : rows.gather(selectedRows, selectedRows.length);
+    }
+
+    private synchronized StreamColumns getColumns() {
+        if (columns == null) {
+            columns = new StreamColumns(table.getDefinition(), memberStreams);
+        }
+        return columns;
+    }
+}

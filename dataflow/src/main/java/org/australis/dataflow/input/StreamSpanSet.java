@@ -1,0 +1,148 @@
+package org.australis.dataflow.input;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.ingest.state.StreamSpan;
+
+/** A mutable set of pairs of stream and instant. Streams that were always named together are one group, and cost one entry. */
+final class StreamSpanSet {
+    private static final class Group {
+        private BitSet streams;
+        private final SpanSet spans = new SpanSet();
+
+        Group(BitSet streams) {
+            this.streams = streams;
+        }
+    }
+
+    /** Their streams are disjoint, and their spans are not empty. */
+    private final List<Group> groups = new ArrayList<>();
+
+    static StreamSpanSet copyOf(StreamSpan span) {
+        StreamSpanSet set = new StreamSpanSet();
+        set.addGroup(span.streams()).spans.add(span.from(), span.to());
+        return set;
+    }
+
+    boolean isEmpty() {
+        return groups.isEmpty();
+    }
+
+    /** Adds a span, and returns those of its parts that were not in the set. */
+    List<StreamSpan> addSpan(StreamSpan span) {
+        BitSet newStreams = BitSets.copySet(span.streams());
+        groups.forEach(group -> newStreams.andNot(group.streams));
+        if (!newStreams.isEmpty()) {
+            addGroup(newStreams);
+        }
+        return setMembership(span, true);
+    }
+
+    /** Removes a span, and returns those of its parts that were in the set. */
+    List<StreamSpan> removeSpan(StreamSpan span) {
+        return setMembership(span, false);
+    }
+
+    /** Returns the parts of {@code span} that are in the set. */
+    List<StreamSpan> intersectSpan(StreamSpan span) {
+        List<StreamSpan> parts = new ArrayList<>();
+        BitSet coveredStreams = new BitSet();
+        for (Group group : groups) {
+            if (group.spans.contains(span.from(), span.to())) {
+                coveredStreams.or(group.streams);
+            } else {
+                for (Span part : group.spans.intersect(span.from(), span.to())) {
+                    parts.add(new StreamSpan(
+                            BitSets.intersectSets(group.streams, span.streams()), part.from(), part.to()));
+                }
+            }
+        }
+        coveredStreams.and(span.streams());
+        parts.add(new StreamSpan(coveredStreams, span.from(), span.to()));
+        parts.removeIf(part -> part.streams().isEmpty());
+        return parts;
+    }
+
+    /** Returns the streams that are in the set at {@code time}. */
+    BitSet findStreams(long time) {
+        BitSet streams = new BitSet();
+        for (Group group : groups) {
+            if (group.spans.findContiguousEnd(time) > time) {
+                streams.or(group.streams);
+            }
+        }
+        return streams;
+    }
+
+    /** Returns the first time in {@code (time, limit]} at which {@link #findStreams} changes, or {@code limit}. */
+    long findChange(long time, long limit) {
+        long change = limit;
+        for (Group group : groups) {
+            List<Span> parts = group.spans.intersect(time, change);
+            if (!parts.isEmpty()) {
+                change = parts.getFirst().from() > time
+                        ? parts.getFirst().from()
+                        : parts.getFirst().to();
+            }
+        }
+        return change;
+    }
+
+    /** Joins the groups that have equal spans. */
+    void mergeGroups() {
+        Map<List<Span>, Group> groupsBySpans = new HashMap<>();
+        groups.removeIf(group -> {
+            Group equalGroup = groupsBySpans.putIfAbsent(group.spans.toList(), group);
+            if (equalGroup != null) {
+                equalGroup.streams = BitSets.uniteSets(equalGroup.streams, group.streams);
+            }
+            return equalGroup != null;
+        });
+    }
+
+    private List<StreamSpan> setMembership(StreamSpan span, boolean isMember) {
+        List<StreamSpan> changes = new ArrayList<>(1);
+        for (int index = groups.size() - 1; index >= 0; index--) {
+            Group group = groups.get(index);
+            if (!group.streams.intersects(span.streams())) {
+                continue;
+            }
+            List<Span> parts = isMember
+                    ? group.spans.findGaps(span.from(), span.to())
+                    : group.spans.intersect(span.from(), span.to());
+            if (!parts.isEmpty()) {
+                splitGroup(group, span.streams());
+                parts.forEach(part -> changes.add(new StreamSpan(group.streams, part.from(), part.to())));
+                if (isMember) {
+                    group.spans.add(span.from(), span.to());
+                } else {
+                    group.spans.remove(span.from(), span.to());
+                }
+            }
+            if (group.spans.isEmpty()) {
+                groups.remove(index);
+            }
+        }
+        return changes;
+    }
+
+    /** Moves the streams of {@code group} that are not among {@code keptStreams} to a new group. */
+    private void splitGroup(Group group, BitSet keptStreams) {
+        if (!BitSets.isSubset(group.streams, keptStreams)) {
+            Group rest = addGroup(BitSets.subtractSet(group.streams, keptStreams));
+            group.spans.toList().forEach(span -> rest.spans.add(span.from(), span.to()));
+            group.streams = BitSets.intersectSets(group.streams, keptStreams);
+        }
+    }
+
+    private Group addGroup(BitSet streams) {
+        groups.add(new Group(streams));
+        return groups.getLast();
+    }
+}

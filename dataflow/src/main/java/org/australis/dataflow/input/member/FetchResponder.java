@@ -1,0 +1,193 @@
+package org.australis.dataflow.input.member;
+
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
+import org.australis.dataflow.input.wire.EncodedRows;
+import org.australis.dataflow.input.wire.InputMessage;
+import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.ingest.LocalPartitions;
+import org.australis.ingest.PartitionView;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the fetches of one session, in steps and under its credit. Committed backlog is read, selected and encoded off the event loop. */
+final class FetchResponder {
+    private static final Logger LOG = LoggerFactory.getLogger(FetchResponder.class);
+
+    private enum State {
+        IDLE,
+        AWAITING_CREDIT,
+        READING
+    }
+
+    private final Environment environment;
+    private final LocalPartitions partitions;
+    private final Session session;
+    private final MembershipSender membership;
+    private State state = State.IDLE;
+    private @Nullable Answer answer;
+
+    FetchResponder(Environment environment, LocalPartitions partitions, Session session) {
+        this.environment = environment;
+        this.partitions = partitions;
+        this.session = session;
+        membership = new MembershipSender(session);
+    }
+
+    /** Closes the session if this node cannot read the partition, or has another copy than that of the earlier answers. */
+    void startFetch(InputRequest.Fetch request) {
+        PartitionView view = partitions.findPartition(request.partition());
+        if (state != State.IDLE
+                || view == null
+                || (answer != null && !answer.view.equals(view))
+                || request.span().streams().length() > view.getStreams().size()
+                || !request.selection().isValidFor(view.getTable().schema())) {
+            session.close();
+            return;
+        }
+        membership.sendAdditions(view, new BitSet());
+        answer = new Answer(request, view);
+        state = State.AWAITING_CREDIT;
+        resumeFetch();
+    }
+
+    void resumeFetch() {
+        if (state == State.AWAITING_CREDIT && answer != null && session.isWritable()) {
+            state = State.READING;
+            answer.scheduleStep();
+        }
+    }
+
+    private void endAnswer(InputMessage message) {
+        state = State.IDLE;
+        session.send(message::write);
+    }
+
+    private void onFailure(AustralisException error) {
+        LOG.debug("Cannot answer a fetch of {}: {}", session.getPeerName(), error.getMessage());
+        endAnswer(
+                error.code() == AustralisException.Code.LIMIT_EXCEEDED
+                        ? new InputMessage.FetchFailure(String.valueOf(error.getMessage()))
+                        : new InputMessage.FetchEnd());
+    }
+
+    private final class Answer {
+        private final InputRequest.Fetch request;
+        private final PartitionView view;
+        private final RowEncoder encoder;
+        private long cursor;
+        private long sentBytes;
+
+        Answer(InputRequest.Fetch request, PartitionView view) {
+            this.request = request;
+            this.view = view;
+            encoder = new RowEncoder(view.getTable(), request.selection());
+            cursor = request.span().from();
+        }
+
+        void scheduleStep() {
+            Scheduler scheduler = environment.scheduler();
+            if (request.isBacklog()) {
+                Futures.addCallbacks(
+                        view.prefetchIndexes(
+                                cursor,
+                                request.span().to(),
+                                environment.capacities().stepRowCount()),
+                        _ -> scheduler.executeInBackground(cursor, this::runStep),
+                        FetchResponder.this::onFailure);
+            } else {
+                scheduler.executeComputation(environment.timeouts().failureTimeoutNanos(), this::runStep);
+            }
+        }
+
+        private void runStep() {
+            if (!session.isOpen() || !view.equals(partitions.findPartition(request.partition()))) {
+                session.close();
+                return;
+            }
+            try {
+                long readableTime = view.findReadableTime(cursor);
+                long committedEnd = findCommonEnd(PartitionView.StreamView::getCommittedFrontier);
+                long end = committedEnd > cursor || !request.includesUncommitted()
+                        ? committedEnd
+                        : findCommonEnd(this::findHeldEnd);
+                if (readableTime > cursor) {
+                    endAnswer(
+                            new InputMessage.Trimmed(readableTime, partitions.isHistoryComplete(request.partition())));
+                } else if (end <= cursor) {
+                    endAnswer(new InputMessage.FetchEnd());
+                } else {
+                    readStep(
+                            new StreamSpan(
+                                    request.span().streams(),
+                                    cursor,
+                                    view.findStepEnd(
+                                            cursor,
+                                            end,
+                                            environment.capacities().stepRowCount())),
+                            committedEnd > cursor);
+                }
+            } catch (AustralisException | UncheckedIOException exception) {
+                onFailure(Futures.unwrapError(exception));
+            }
+        }
+
+        private long findCommonEnd(ToLongFunction<PartitionView.StreamView> endFinder) {
+            return request.span().streams().stream()
+                    .mapToLong(index -> endFinder.applyAsLong(view.getStreams().get(index)))
+                    .reduce(request.span().to(), Math::min);
+        }
+
+        private long findHeldEnd(PartitionView.StreamView stream) {
+            long end = Math.max(cursor, stream.getCommittedFrontier());
+            for (Span span : stream.listUncommittedSpans()) {
+                end = span.from() <= end ? Math.max(end, span.to()) : end;
+            }
+            return end;
+        }
+
+        private void readStep(StreamSpan span, boolean isCommitted) {
+            BiFunction<StreamSpan, EncodedRows, InputMessage.FetchedRows> messageFactory =
+                    (part, rows) -> new InputMessage.FetchedRows(part, isCommitted, rows);
+            if (isCommitted && request.isBacklog()) {
+                Futures.addCallbacks(
+                        view.readCommittedStreams(span)
+                                .thenCompose(rows -> environment
+                                        .scheduler()
+                                        .offloadInBackground(
+                                                () -> encoder.encodeSpan(span, rows.get(), messageFactory))),
+                        this::sendStep,
+                        FetchResponder.this::onFailure);
+            } else {
+                sendStep(encoder.encodeSpan(span, view.readStreams(span), messageFactory));
+            }
+        }
+
+        private void sendStep(List<InputMessage.FetchedRows> messages) {
+            for (InputMessage.FetchedRows message : messages) {
+                session.send(message::write);
+                sentBytes += message.rows().estimateBufferedBytes();
+                cursor = message.span().to();
+            }
+            if (cursor >= request.span().to()
+                    || sentBytes >= request.maxBytes()
+                    || !view.equals(partitions.findPartition(request.partition()))) {
+                endAnswer(new InputMessage.FetchEnd());
+            } else {
+                state = State.AWAITING_CREDIT;
+                resumeFetch();
+            }
+        }
+    }
+}

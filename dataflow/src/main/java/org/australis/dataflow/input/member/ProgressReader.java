@@ -1,0 +1,54 @@
+package org.australis.dataflow.input.member;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.InputMessage;
+import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.PartitionView;
+
+/** Groups the streams of a partition by their state. This is the only pass over single streams in a tick. */
+final class ProgressReader {
+    private record GroupState(long committedFrontier, StreamGroup.Activity activity, List<Span> uncommittedSpans) {}
+
+    private static final class GroupBuilder {
+        private final BitSet streams = new BitSet();
+        private long rowsEnd = Timestamps.BEGINNING;
+    }
+
+    private ProgressReader() {}
+
+    static InputMessage.Progress readProgress(PartitionView view) {
+        Map<GroupState, GroupBuilder> builders = new LinkedHashMap<>();
+        int index = 0;
+        for (PartitionView.StreamView stream : view.getStreams()) {
+            GroupBuilder builder = builders.computeIfAbsent(
+                    new GroupState(stream.getCommittedFrontier(), findActivity(stream), stream.listUncommittedSpans()),
+                    _ -> new GroupBuilder());
+            builder.streams.set(index++);
+            builder.rowsEnd = Math.max(builder.rowsEnd, stream.getRowsEnd());
+        }
+        List<StreamGroup> groups = new ArrayList<>();
+        builders.forEach((state, builder) -> groups.add(new StreamGroup(
+                builder.streams,
+                state.committedFrontier(),
+                builder.rowsEnd,
+                state.activity(),
+                state.uncommittedSpans())));
+        return new InputMessage.Progress(groups);
+    }
+
+    private static StreamGroup.Activity findActivity(PartitionView.StreamView stream) {
+        if (stream.getCommittedFrontier() == Timestamps.END) {
+            return StreamGroup.Activity.CLOSED;
+        }
+        if (stream.isPaused()) {
+            return StreamGroup.Activity.PAUSED;
+        }
+        return stream.isSourceResponsive() ? StreamGroup.Activity.RESPONSIVE : StreamGroup.Activity.UNRESPONSIVE;
+    }
+}

@@ -1,0 +1,108 @@
+package org.australis.dataflow.input.member;
+
+import java.util.BitSet;
+import java.util.Objects;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.dataflow.input.wire.InputMessage;
+import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.PartitionView;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
+
+/** A member's end of one input session. It queues nothing: without credit, its cursor in the {@link ArrivalLog} falls behind. */
+final class Subscription {
+    private final Clock clock;
+    private final Session session;
+    private final InputRequest.Subscribe request;
+    private final ArrivalLog arrivals;
+    private final MembershipSender membership;
+    private InputRequest.Push push = new InputRequest.Push(new BitSet(), Timestamps.BEGINNING);
+    private long nextIndex;
+    private InputMessage.@Nullable Progress sentProgress;
+
+    Subscription(Clock clock, Session session, InputRequest.Subscribe request, ArrivalLog arrivals) {
+        this.clock = clock;
+        this.session = session;
+        this.request = request;
+        this.arrivals = arrivals;
+        membership = new MembershipSender(session);
+    }
+
+    PartitionId getPartition() {
+        return request.partition();
+    }
+
+    boolean isUrgent() {
+        return request.isUrgent();
+    }
+
+    boolean isOpen() {
+        return session.isOpen();
+    }
+
+    boolean isWritable() {
+        return session.isWritable();
+    }
+
+    void close() {
+        session.close();
+    }
+
+    /** Moves the cursor back if streams are added, since their recent spans were announced without rows. */
+    void setPushedStreams(InputRequest.Push newPush) {
+        BitSet oldStreams = push.streams();
+        BitSet newStreams = newPush.streams();
+        if (oldStreams != null && (newStreams == null || !BitSets.isSubset(newStreams, oldStreams))) {
+            nextIndex = 0;
+        }
+        push = newPush;
+    }
+
+    void sendChanges(PartitionView view, InputMessage.Progress progress) {
+        membership.sendAdditions(
+                view,
+                progress.groups().stream()
+                        .filter(group -> group.activity() == StreamGroup.Activity.CLOSED)
+                        .map(StreamGroup::streams)
+                        .reduce(new BitSet(), BitSets::uniteSets));
+        boolean hasOmittedRows = nextIndex < arrivals.getFirstIndex();
+        for (nextIndex = Math.max(nextIndex, arrivals.getFirstIndex());
+                nextIndex < arrivals.getEndIndex() && session.isWritable();
+                nextIndex++) {
+            hasOmittedRows |= !sendArrival(arrivals.getArrival(nextIndex));
+        }
+        // Progress that overtook rows which only wait for credit would make the node fetch them too.
+        if ((hasOmittedRows || sentProgress == null || nextIndex == arrivals.getEndIndex())
+                && !progress.equals(sentProgress)) {
+            session.send(progress::write);
+            sentProgress = progress;
+        }
+    }
+
+    /** Returns false if the arrival was too old to be sent with its rows. */
+    private boolean sendArrival(PartitionView.LiveArrival arrival) {
+        StreamSpan span = arrival.span();
+        if (span.to() <= push.from()) {
+            return true;
+        }
+        boolean isRecent = clock.monotonicNanos() - arrival.originNanos() <= request.maxAgeNanos();
+        BitSet pushedStreams = isRecent
+                ? BitSets.intersectSets(span.streams(), Objects.requireNonNullElse(push.streams(), span.streams()))
+                : new BitSet();
+        if (!pushedStreams.isEmpty()) {
+            arrivals.encodeArrival(nextIndex, request.selection(), pushedStreams)
+                    .forEach(message -> session.send(message::write));
+        }
+        if (!pushedStreams.equals(span.streams())) {
+            StreamSpan announcedSpan =
+                    new StreamSpan(BitSets.subtractSet(span.streams(), pushedStreams), span.from(), span.to());
+            session.send(new InputMessage.LiveRows(announcedSpan, arrival.originNanos(), null)::write);
+        }
+        return isRecent;
+    }
+}
