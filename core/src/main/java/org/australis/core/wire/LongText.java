@@ -20,7 +20,8 @@ import java.util.List;
 public @interface LongText {
     /** A part may end within a surrogate pair, since JSON escapes each half. */
     final class Splitter extends StdConverter<String, List<String>> {
-        private static final int PART_LENGTH = 1 << 16;
+        /** Fits the buffer that the parser reuses. */
+        private static final int PART_LENGTH = 1 << 11;
 
         @Override
         public List<String> convert(String text) {
