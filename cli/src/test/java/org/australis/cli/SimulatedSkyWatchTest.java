@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requires the benchmark's gate and every promise. In virtual time, no bound depends on the machine. */
 class SimulatedSkyWatchTest {
@@ -32,7 +31,6 @@ class SimulatedSkyWatchTest {
     }
 
     @Test
-    @ExpectedToFail("a staged or scattered chain leaves its named region")
     void queryRegionsGiveEverySubscriberAChainInAStorm() throws Exception {
         BenchmarkReport report = runScenario(Scenario.STORM, 8, List.of("r01", "r02"));
 

@@ -15,7 +15,7 @@ import org.australis.engine.plan.QueryPlan;
 
 /**
  * Chooses the nodes of one query. Each chain has a home region, and holds one replica of every fragment. A chain that
- * needs more nodes than its home region has uses the nearest regions.
+ * needs more nodes than its home region has uses the nearest regions, unless the query names that home region.
  */
 final class ChainLayout {
     /** The nodes and regions that one chain has used so far. */
@@ -42,6 +42,9 @@ final class ChainLayout {
     private final List<Chain> chains = new ArrayList<>();
     private final Map<String, Double> addedLoadsByNode = new HashMap<>();
     private final List<List<List<String>>> replicasByStage = new ArrayList<>();
+
+    /** How many of the first chains have a home region that the option {@code regions} names. */
+    private int namedChainCount;
 
     /** The replicas of the group that the query joins, or an empty list. They are preferred where no other rule decides. */
     private List<List<List<String>>> group = List.of();
@@ -75,6 +78,7 @@ final class ChainLayout {
         group = connections.getGroups().findGroup(options, plan, nodesByScan, loads);
         int chainCount = Math.min(options.replicaCount(), config.nodes().size());
         options.regions().stream().distinct().forEach(region -> chains.add(new Chain(region, false)));
+        namedChainCount = chains.size();
         while (chains.size() < chainCount) {
             chains.add(new Chain(selectHomeRegion(inputRegions, farApart), farApart && !chains.isEmpty()));
         }
@@ -145,6 +149,9 @@ final class ChainLayout {
                 .preferLowest(node -> Collections.frequency(replicaRegions, node.region()));
         if (hasReachableNode(chain.homeRegion)) {
             nodes.preferMatching(node -> !unreachableNodes.contains(node.name()));
+        }
+        if (chains.indexOf(chain) < namedChainCount) {
+            nodes.preferMatching(node -> node.region().equals(chain.homeRegion));
         }
         if (placement == Placement.SCATTERED) {
             Set<String> producerRegions = listProducerRegions(stage, chains.indexOf(chain));

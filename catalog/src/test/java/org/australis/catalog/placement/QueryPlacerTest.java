@@ -114,6 +114,17 @@ class QueryPlacerTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"STAGED", "SCATTERED"})
+    void namedRegionHoldsAWholeChainThatHasMoreStagesThanItHasNodes(Placement placement) {
+        Assignment assignment = ring.placeQuery(
+                ring.createPlacer(),
+                createPlan(8, 1, null),
+                new PlacementOptions(3000 * MILLISECOND, 2, List.of("r01", "r07"), placement));
+        assertThat(listNodes(assignment, 0)).containsOnly("r01-n01", "r01-n02", "r01-n03");
+        assertThat(listNodes(assignment, 1)).containsOnly("r07-n01", "r07-n02", "r07-n03");
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 1, 1", "1, 3, 1", "2, 1, 2", "3, 1, 2", "3, 3, 2"})
     void smallClusterUsesDifferentNodesAndRegionsWhereItCan(
             int regionCount, int nodesPerRegion, int expectedRegionCount) {
