@@ -50,3 +50,21 @@ confirmation. The command's input is an unlinked file, since a pipe would give i
 
 `python/tests/test_faults.py` runs the command line and the Python client through a split, its correction and two `SIGKILL`s each,
 on six nodes. Its nine transients include an unchanged, a brighter, a moved and a vetoed one. Each triggers once.
+
+## Durations from the plan
+
+The 30 s and the two counts (1,000,000 ids, 10,000 alerts of a tolerance) were guesses, and each gave a wrong change when it was wrong: a
+false `withdrawn`, or a second `new`. `AlertTimingAnalysis` now derives both durations.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the bound comes from | Store it when planning; plan the SQL again; analyze the stored plan | The stored plan, so queries of earlier releases need no migration. `TimeAnalysis` learned the partial and final phases. `QueryVerifier` checks each column's bound against the rows of every SQL test, and that placement does not change it. |
+| When to forget | As soon as the retention has passed; only beyond the earlier counts | Beyond the counts. A replacement with a longer veto emits a key again that the first plan had proved final. |
+| At the limit | Evict; an index on disk; fail | Fail before the event is applied. The limit is twice the count, so that a full state of an earlier release, whose ids have no time, still continues. |
+| A session with no time in the key | Keep 30 s; refuse to subscribe; never withdraw | Never, with a notice. No finite delay is right, and a refusal would stop the alerts of an upgraded site. Such a subscriber needs `--withdraw-after` to get retractions. |
+| Equal ids for all subscribers of a tolerance | Impossible for `new` | Each change also has the row's own id. |
+
+The retention is part of the snapshot. A log counts acknowledged changes, so one of an earlier release must replay with eviction by count.
+
+A command that exits with 126 or 127 had already been acknowledged, with up to 15 others. Logging its exit in the state file would miss a
+command that outlives the subscriber, so the launching shell stores the alert itself.

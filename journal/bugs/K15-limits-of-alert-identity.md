@@ -1,6 +1,6 @@
 # K15: the identity of an alert has limits
 
-Status: open
+Status: fixed
 
 It was known from the project's docs. An id triggers again after 1,000,000 later ones. A result time that moves forward by more than
 `--withdraw-after` causes a false `withdrawn`. With a tolerance, two subscribers can have different ids for one alert.
@@ -23,3 +23,5 @@ An index on disk was not built. It would move the limit to the size of the disk,
   function of one row, and equal for all rows within the tolerance, is equal for all rows. Changing the id later would break the link from `new` to `confirmed`.
 
 **Test.** Three tests of `AlertStoreTest` are expected to fail, one for each part.
+
+**Closed.** The plan gives both durations, a full state fails instead of forgetting, and changes have a `row_id`; see [the lifecycle](../alert-lifecycle.md#durations-from-the-plan).

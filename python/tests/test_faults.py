@@ -35,8 +35,9 @@ GROUP BY name, window_start, window_end HAVING MIN(snr) > 0
 FAR_PULSES = {"unchanged": (0, 10), "moved": (1, 5), "brighter": (0, 20), "vetoed": (0, -1)}
 
 PYTHON_SUBSCRIBER = """
-import australis, json, sys
-for alert in australis.connect(sys.argv[1], region="r01").subscribe_alerts("transients", state_file=sys.argv[2]):
+import australis, datetime, json, sys
+client = australis.connect(sys.argv[1], region="r01")
+for alert in client.subscribe_alerts("transients", state_file=sys.argv[2], withdraw_after=datetime.timedelta(0, 30)):
     print(json.dumps({"type": alert.type, "stable": alert.stable, "values": alert.values}), flush=True)
 """
 
@@ -103,6 +104,7 @@ def test_each_transient_triggers_once_through_a_split_and_restarts(
             "transients",
             "--region",
             "r01",
+            "--withdraw-after=30s",
             "--state",
             tmp_path / "command.state",
             "--exec",

@@ -14,11 +14,12 @@ from local_cluster import REPOSITORY
 from australis import Alert, AustralisError, Column, QueryDescription, Tentative, _lifecycle
 from australis._alert_store import AlertStore
 from australis._events import decode_event
+from australis._lifecycle import AlertTiming
 from australis._time import format_time
 
 CASES = json.loads((REPOSITORY / "client/src/test/resources/lifecycle-cases.json").read_text())["cases"]
 QUERY = QueryDescription(1, "q", [Column("name", "VARCHAR", False), Column("snr", "INT", False)], ["name"])
-DELAY_NANOSECONDS = 30 * 10**9
+TIMING = AlertTiming(30 * 10**9, 0)
 
 
 def parse_event(text: str) -> dict[str, Any]:
@@ -50,10 +51,8 @@ def format_alert(alert: Alert) -> str:
     return f"{alert.type} {alert.values['name']}@{alert.time.value // 10**9}={alert.values['snr']}"
 
 
-def apply_event(store: AlertStore, text: str, max_count: int | None = None) -> list[str]:
-    return [
-        format_alert(alert) for alert in islice(store.deliver_event(parse_event(text), DELAY_NANOSECONDS), max_count)
-    ]
+def apply_event(store: AlertStore, text: str, max_count: int | None = None, timing: AlertTiming = TIMING) -> list[str]:
+    return [format_alert(alert) for alert in islice(store.deliver_event(parse_event(text), timing), max_count)]
 
 
 @pytest.mark.parametrize("name", CASES)
@@ -80,11 +79,11 @@ def test_interruption_repeats_a_confirmation_but_no_new_alert(
 
 def test_next_run_names_the_new_alert_at_which_a_run_stopped(tmp_path: Path, caplog: pytest.LogCaptureFixture) -> None:
     with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
-        list(store.deliver_event(parse_event("tentative 0 10 a@1=5"), 0))
+        list(store.deliver_event(parse_event("tentative 0 10 a@1=5"), TIMING))
     with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
         assert not list(store.deliver_pending())
         assert "previous subscriber" not in caplog.text
-        alert = next(store.deliver_event(parse_event("tentative 10 20 b@11=5"), 0))
+        alert = next(store.deliver_event(parse_event("tentative 10 20 b@11=5"), TIMING))
     with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
         assert not list(store.deliver_pending())
     assert alert.id in caplog.text
@@ -93,7 +92,7 @@ def test_next_run_names_the_new_alert_at_which_a_run_stopped(tmp_path: Path, cap
 def test_each_version_names_what_it_lacks() -> None:
     event = parse_event("tentative 0 10 a@1=5 | tentative 0 10 a@1=5 b@2=6")
     with closing(AlertStore(None, QUERY, 0)) as store:
-        assert [alert.missing[0]["region"] for alert in store.deliver_event(event, 0)] == ["r0", "r1"]
+        assert [alert.missing[0]["region"] for alert in store.deliver_event(event, TIMING)] == ["r0", "r1"]
     decoded = decode_event(QUERY.columns, event)
     assert isinstance(decoded, Tentative)
     assert [(version.rows, version.missing[0]["region"]) for version in decoded.versions] == [
@@ -102,15 +101,30 @@ def test_each_version_names_what_it_lacks() -> None:
     ]
 
 
-def test_only_the_most_recent_ids_are_stored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(_lifecycle, "MAX_CLOSED_ID_COUNT", 100)
+def test_only_the_most_recent_of_the_expired_ids_are_stored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_lifecycle, "MIN_RETAINED_ID_COUNT", 100)
     with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
         for time in range(200):
             rows = " ".join(f"{time}_{index}@{time}=1" for index in range(100))
             apply_event(store, f"stable {time} {time + 1} {rows}", 1)
     assert (tmp_path / "state").stat().st_size < 100_000
     with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
-        assert apply_event(store, "tentative 200 201 199_0@200=1 198_99@200=1") == ["new 198_99@200=1"]
+        apply_event(store, "stable 200 201")
+        assert apply_event(store, "tentative 201 202 199_0@201=1 198_99@201=1") == ["new 198_99@201=1"]
+
+
+def test_id_that_can_recur_is_kept_and_a_full_state_fails(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_lifecycle, "MIN_RETAINED_ID_COUNT", 1)
+    monkeypatch.setattr(_lifecycle, "MAX_CLOSED_ID_COUNT", 3)
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        apply_event(store, "stable 0 10 a@1=1 b@2=1 c@3=1", timing=AlertTiming())
+        assert apply_event(store, "stable 10 20 a@11=1", timing=AlertTiming()) == ["confirmed a@11=1"]
+        apply_event(store, "stable 20 30 d@21=1", timing=AlertTiming())
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        with pytest.raises(AustralisError, match="forget_after"):
+            apply_event(store, "stable 30 40", timing=AlertTiming(0, 21 * 10**9))
+        changes = apply_event(store, "stable 30 40 a@31=1 b@32=1", timing=AlertTiming(0, 20 * 10**9))
+        assert changes == ["confirmed a@31=1", "new b@32=1", "confirmed b@32=1"]
 
 
 def test_refuses_a_locked_file_another_query_and_a_foreign_file(tmp_path: Path) -> None:

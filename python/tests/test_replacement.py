@@ -46,3 +46,18 @@ def test_subscription_reconnects_to_a_replaced_query(client: Client) -> None:
     # Each connection of a subscription begins with the description that the subscription started with.
     with closing(read_events(client._transport, first_version, BEGINNING, END)) as events:
         assert [row["values"] for event in events if event["type"] == "stable" for row in event["rows"]] == [{"n": 7}]
+
+
+def test_alert_timing_follows_a_replacement_within_one_connection(client: Client) -> None:
+    create_table(client, "timed")
+    client.execute_sql("CREATE QUERY timed_all AS SELECT ts FROM timed")
+    writer = client.open_writer("timed", "s")
+    writer.send_rows([{"ts": START, "n": 7}], START + SECOND)
+    description = client.describe_query("timed_all")
+    with closing(read_events(client._transport, description, BEGINNING, END, includes_timing=True)) as events:
+        delays = (event["withdrawal_delay_nanos"] for event in events if event["type"] == "alert_timing")
+        assert next(delays) == 0
+        client.execute_sql("""CREATE OR REPLACE QUERY timed_all AS SELECT a.ts FROM timed a JOIN timed b
+            ON a.n = b.n AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '1' MINUTE""")
+        writer.close_streams()
+        assert list(delays) == [60 * 10**9]

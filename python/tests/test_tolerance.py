@@ -9,10 +9,11 @@ from typing import Any
 
 import pytest
 from local_cluster import REPOSITORY, LocalCluster
-from test_lifecycle import DELAY_NANOSECONDS, format_seconds
+from test_lifecycle import TIMING, format_seconds
 
 from australis import Client, Column, KeyTolerance, QueryDescription, _matcher
 from australis._alert_store import AlertStore
+from australis._lifecycle import AlertTiming
 from australis._time import format_time
 
 CASES = json.loads((REPOSITORY / "client/src/test/resources/tolerance-cases.json").read_text())["cases"]
@@ -34,15 +35,16 @@ def create_row(name: str, fields: list[Any]) -> dict[str, Any]:
     return {"id": row_id, "time": format_seconds(str(seconds)), "values": {"name": name} | key}
 
 
-def apply_event(store: AlertStore, text: str, fields_by_name: dict[str, list[Any]]) -> list[str]:
+def apply_event(
+    store: AlertStore, text: str, fields_by_name: dict[str, list[Any]], timing: AlertTiming = TIMING
+) -> list[str]:
     rows_by_name = {name: create_row(name, fields) for name, fields in fields_by_name.items()}
     names_by_id = {row["id"]: name for name, row in rows_by_name.items()}
     event_type, start, end, *names = text.split()
     rows = [rows_by_name[name] for name in names]
     event = {"type": event_type, "from": format_seconds(start), "to": format_seconds(end), "rows": rows}
     return [
-        f"{alert.type} {alert.values['name']} {names_by_id[alert.id]}"
-        for alert in store.deliver_event(event, DELAY_NANOSECONDS)
+        f"{alert.type} {alert.values['name']} {names_by_id[alert.id]}" for alert in store.deliver_event(event, timing)
     ]
 
 
@@ -67,6 +69,9 @@ def test_keeps_every_open_alert_but_only_the_latest_closed_ones(monkeypatch: pyt
         assert apply_event(store, "stable 0 5", rows) == []
         assert apply_event(store, "stable 5 90 a2 b2", rows) == ["confirmed a2 a1", "confirmed b2 b1"]
         assert apply_event(store, "tentative 90 200 a3 b3", rows) == ["new a3 a3"]
+    with closing(AlertStore(None, QUERY, 0)) as store:
+        apply_event(store, "stable 0 90 a2 b2", rows, AlertTiming(0, 100 * 10**9))
+        assert apply_event(store, "tentative 90 200 a3 b3", rows) == []
 
 
 def test_both_clients_match_the_same_rows_for_each_column_type(cluster: LocalCluster, client: Client) -> None:

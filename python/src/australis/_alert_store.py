@@ -11,11 +11,10 @@ from australis import _lifecycle, _matcher
 from australis._errors import AustralisError
 from australis._events import Alert
 from australis._schema import JsonObject, QueryDescription, decode_rows, parse_query_description
-from australis._time import END, convert_to_nanoseconds
 from australis._transport import LOG
 
 _APPLICATION_ID = int.from_bytes(b"AALP")
-_FORMAT_VERSION = 2
+_FORMAT_VERSION = 3
 _VERSION_1_SCHEMA = f"""
 PRAGMA application_id = {_APPLICATION_ID};
 PRAGMA user_version = 1;
@@ -24,6 +23,7 @@ CREATE TABLE outbox (json TEXT);
 {_lifecycle.SCHEMA}
 """
 _UPGRADE_TO_VERSION_2 = f"BEGIN; {_matcher.SCHEMA} PRAGMA user_version = 2; COMMIT"
+_UPGRADE_TO_VERSION_3 = f"BEGIN; {_lifecycle.ADD_CLOSURE_FRONTIER} PRAGMA user_version = 3; COMMIT"
 
 
 class AlertStore:
@@ -37,8 +37,7 @@ class AlertStore:
                 # An empty name is a temporary database that spills to disk.
                 self._database = sqlite3.connect(state_file or "", timeout=0, check_same_thread=False)
                 cleanup.callback(self.close)
-                self.frontier = self._initialize_database(start)
-                self._lifecycle = _lifecycle.Lifecycle(self._database, query)
+                self._lifecycle = _lifecycle.Lifecycle(self._database, query, self._initialize_database(start))
             except sqlite3.DatabaseError as error:
                 if error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
                     raise AustralisError(
@@ -46,6 +45,10 @@ class AlertStore:
                     ) from error
                 raise AustralisError("invalid", f"cannot use state_file {state_file}: {error}") from error
             cleanup.pop_all()
+
+    @property
+    def frontier(self) -> int:
+        return self._lifecycle.frontier
 
     def deliver_pending(self) -> Iterator[Alert]:
         """Yield the changes that the previous subscriber did not acknowledge."""
@@ -58,15 +61,14 @@ class AlertStore:
                     LOG.warning("The previous subscriber stopped at a new alert, and may not have handled it: %s", row)
             yield from self._deliver_batch(batch, count)
 
-    def deliver_event(self, event: JsonObject, withdrawal_delay_nanoseconds: int) -> Iterator[Alert]:
+    def deliver_event(self, event: JsonObject, timing: _lifecycle.AlertTiming) -> Iterator[Alert]:
         """Apply `event` and yield its changes. The previous iterator must be exhausted."""
         if event["type"] not in ("stable", "tentative"):
             return
         is_stable = event["type"] == "stable"
         with self._database:
             if is_stable:
-                changes = self._lifecycle.apply_stable(event, withdrawal_delay_nanoseconds)
-                self.frontier = convert_to_nanoseconds(event["to"], END)
+                changes = self._lifecycle.apply_stable(event, timing)
             else:
                 changes = self._lifecycle.apply_tentative(event)
             batch = {"changes": changes, "stable": is_stable, "missing": event.get("missing", [])}
@@ -96,7 +98,7 @@ class AlertStore:
                 self._database.execute("PRAGMA synchronous = FULL")
                 self._acknowledge_changes(count)
                 self._database.execute("PRAGMA synchronous = NORMAL")
-            yield Alert(*fields, change_type, batch["stable"], row.get("missing", batch["missing"]))
+            yield Alert(*fields, change_type, batch["stable"], row.get("missing", batch["missing"]), row.get("row_id"))
             if self._state_file and change_type != "new":
                 self._acknowledge_changes(count)
         if self._state_file and batch["changes"] and batch["changes"][-1][0] == "new":
@@ -124,4 +126,6 @@ class AlertStore:
             raise AustralisError("conflict", f"state_file {self._state_file} belongs to another query")
         if version == 1:
             self._database.executescript(_UPGRADE_TO_VERSION_2)
+        if version <= 2:
+            self._database.executescript(_UPGRADE_TO_VERSION_3)
         return int(frontier)

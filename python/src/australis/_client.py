@@ -4,7 +4,7 @@ import json
 import os
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass, replace
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -17,11 +17,12 @@ from australis._alert_store import AlertStore
 from australis._encoding import Rows, convert_to_frame, encode_columns
 from australis._errors import AustralisError
 from australis._events import Alert, Event, decode_event
+from australis._lifecycle import AlertTiming
 from australis._record import convert_to_astropy, fetch_stable_frontier, read_stable_frame
 from australis._schema import QueryDescription, TableDescription, parse_columns, parse_query_description
 from australis._subscription import format_query_path, is_end_of_dropped_record, read_events
 from australis._time import BEGINNING, END, TimeLike, convert_to_nanoseconds
-from australis._transport import Transport
+from australis._transport import LOG, Transport
 from australis._writer import Writer
 
 if TYPE_CHECKING:
@@ -102,28 +103,34 @@ class Client:
         state_file: str | Path | None = None,
         start: TimeLike | None = None,
         until: TimeLike | None = None,
-        withdraw_after: timedelta = timedelta(seconds=30),
+        withdraw_after: timedelta | None = None,
+        forget_after: timedelta | None = None,
     ) -> Generator[Alert, None, None]:
         """Yield each alert's lifecycle: `new`, any `updated`, then `confirmed` or `withdrawn`.
 
         With `state_file`, a later call resumes where this one stopped, and ignores `start`. A `new` is never yielded
         twice; any other change is yielded again unless the caller has asked for the next one. An alert is withdrawn
-        when the stable record is `withdraw_after` past its result time without its id.
+        when the stable record is `withdraw_after` past its result time without its id, and an id may be forgotten
+        `forget_after` later than its last row. Both default to the bounds that the query's plan and key give.
         """
         description = self.describe_query(query)
         end = convert_to_nanoseconds(until, END)
-        delay_nanoseconds = pd.Timedelta(withdraw_after).value
-        if delay_nanoseconds < 0:
-            raise AustralisError("invalid", f"withdraw_after is negative: {withdraw_after}")
+        timing = overrides = AlertTiming(
+            _convert_duration("withdraw_after", withdraw_after), _convert_duration("forget_after", forget_after)
+        )
         with (
             closing(AlertStore(state_file, description, convert_to_nanoseconds(start, BEGINNING))) as store,
-            closing(read_events(self._transport, description, store.frontier, end)) as events,
+            closing(read_events(self._transport, description, store.frontier, end, includes_timing=True)) as events,
         ):
             yield from store.deliver_pending()
             try:
                 for event in events:
+                    if event["type"] == "alert_timing":
+                        timing = _resolve_timing(query, event, overrides)
                     is_last = convert_to_nanoseconds(event.get("to"), END) == end
-                    yield from store.deliver_event(event, 0 if is_last else delay_nanoseconds)
+                    yield from store.deliver_event(
+                        event, replace(timing, withdrawal_delay_nanos=0) if is_last else timing
+                    )
             except AustralisError as error:
                 if is_end_of_dropped_record(error):
                     yield from store.withdraw_open_alerts()
@@ -178,6 +185,26 @@ def connect(
     if ca_file is not None and not ca_file.is_file():
         raise AustralisError("not_found", f"{path} has no ca.crt, which a cluster with https:// URLs needs")
     return Client(urls, _read_token(path) if token is None else token, ca_file=ca_file, timeout=timeout)
+
+
+def _convert_duration(name: str, duration: timedelta | None) -> int | None:
+    if duration is None:
+        return None
+    if (nanoseconds := pd.Timedelta(duration).value) < 0:
+        raise AustralisError("invalid", f"{name} is negative: {duration}")
+    return nanoseconds
+
+
+def _resolve_timing(query: str, event: dict[str, Any], overrides: AlertTiming) -> AlertTiming:
+    """Return the timing of an `alert_timing` event, with those of `overrides` that are not None."""
+    timing = AlertTiming(**{name: event[name] if nanos is None else nanos for name, nanos in asdict(overrides).items()})
+    if timing.withdrawal_delay_nanos is None:
+        LOG.warning(
+            "A correction can extend a session of query %r without limit, so no alert is withdrawn before the record "
+            "ends; pass the longest session as withdraw_after",
+            query,
+        )
+    return timing
 
 
 def _read_token(directory: Path) -> str:

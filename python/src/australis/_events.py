@@ -34,11 +34,15 @@ class Row:
 
 @dataclass(slots=True)
 class Alert(Row):
-    """A change of the alert `id`. `stable` tells whether stable output caused it."""
+    """A change of the alert `id`. `stable` tells whether stable output caused it.
+
+    `row_id` is the row's own id, which all subscribers agree on. It is None if the key has no tolerance.
+    """
 
     type: AlertType
     stable: bool
     missing: list[MissingInput]
+    row_id: str | None = None
 
 
 @dataclass(frozen=True)

@@ -34,24 +34,25 @@ class Matcher:
 
     def __init__(self, database: sqlite3.Connection, query: QueryDescription) -> None:
         self._database = database
+        [(self._alert_count,)] = database.execute("SELECT COUNT(*) FROM matched_alerts")
         self._tolerances = query.key_tolerances
         self._limits = [Decimal(tolerance.limit) for tolerance in self._tolerances]
         self._kinds_by_name = {column.name: column.kind for column in query.columns}
         self._exact_columns = [name for name in query.key if all(name not in item.columns for item in self._tolerances)]
 
     def assign_ids(self, rows: list[JsonObject]) -> list[JsonObject]:
-        """Return `rows` with the ids of their alerts."""
-        return [row | {"id": self._assign_id(row)} for row in rows] if self._tolerances else rows
+        """Return `rows` with the ids of their alerts, and their own as `row_id`."""
+        return [row | {"id": self._assign_id(row), "row_id": row["id"]} for row in rows] if self._tolerances else rows
 
     def evict_alerts(self, closed_before: int) -> None:
         """Forget surplus alerts whose rows are all before `closed_before`."""
-        if self._tolerances:
-            self._database.execute(
+        if self._alert_count > RETAINED_ALERT_COUNT:
+            self._alert_count -= self._database.execute(
                 """DELETE FROM matched_alerts WHERE sequence IN (
                     SELECT sequence FROM matched_alerts WHERE latest_time < ? ORDER BY latest_time, sequence
-                    LIMIT MAX(0, (SELECT COUNT(*) FROM matched_alerts) - ?))""",
-                [closed_before, RETAINED_ALERT_COUNT],
-            )
+                    LIMIT ?)""",
+                [closed_before, self._alert_count - RETAINED_ALERT_COUNT],
+            ).rowcount
 
     def _assign_id(self, row: JsonObject) -> str:
         exact_key, points = self._read_key(row["values"])
@@ -73,6 +74,7 @@ class Matcher:
             "INSERT INTO matched_alerts VALUES (NULL, ?, ?, ?, ?, ?)",
             [row["id"], exact_key, float(value), time, json.dumps([[point] for point in points])],
         )
+        self._alert_count += 1
         return str(row["id"])
 
     def _read_key(self, values: JsonObject) -> tuple[str, list[Point]]:

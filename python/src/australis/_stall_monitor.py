@@ -25,7 +25,7 @@ class StallMonitor:
     def find_successor(self, event: JsonObject) -> int | None:
         """Return the node to which the subscription should move after `event`, if any."""
         if event.get("state") != "stalled":
-            if event["type"] != "status":
+            if "to" in event:
                 self._received_end = max(self._received_end, convert_to_nanoseconds(event["to"], END))
             self._search = None
             return None

@@ -32,18 +32,30 @@ def is_end_of_dropped_record(error: AustralisError) -> bool:
 
 
 def read_events(
-    transport: Transport, query: QueryDescription, start: int, until: int, timeout: float = math.inf
+    transport: Transport,
+    query: QueryDescription,
+    start: int,
+    until: int,
+    timeout: float = math.inf,
+    includes_timing: bool = False,
 ) -> Generator[JsonObject, None, None]:
     """Yield the events of `[start, until)` until that span is stable, or `transport` is closed.
 
-    Raises `unavailable` on a connection failure after `timeout` seconds without stable output.
+    Raises `unavailable` on a connection failure after `timeout` seconds without stable output. With
+    `includes_timing`, an `alert_timing` event precedes the stable events to which it applies.
     """
     with closing(HeldVersions()) as held_versions:
-        yield from _read_connections(transport, query, start, until, timeout, held_versions)
+        yield from _read_connections(transport, query, start, until, timeout, held_versions, includes_timing)
 
 
 def _read_connections(
-    transport: Transport, query: QueryDescription, start: int, until: int, timeout: float, held_versions: HeldVersions
+    transport: Transport,
+    query: QueryDescription,
+    start: int,
+    until: int,
+    timeout: float,
+    held_versions: HeldVersions,
+    includes_timing: bool,
 ) -> Generator[JsonObject, None, None]:
     frontier = start
     deadline = time.monotonic() + timeout
@@ -51,11 +63,15 @@ def _read_connections(
         node_index = transport.node_index
         attempt_time = time.monotonic()
         try:
-            with closing(_read_connection(transport, node_index, query, frontier, until, held_versions)) as events:
+            with closing(
+                _read_connection(transport, node_index, query, frontier, until, held_versions, includes_timing)
+            ) as events:
                 for event in events:
                     if transport.closed:
                         return
-                    if event["type"] == "status":
+                    if event["type"] == "alert_timing":
+                        yield event
+                    elif event["type"] == "status":
                         if time.monotonic() > deadline and lacks_replica(event):
                             raise AustralisError("unavailable", "the node reaches no replica of a fragment")
                         yield event
@@ -83,7 +99,13 @@ def _read_connections(
 
 
 def _read_connection(
-    transport: Transport, node_index: int, query: QueryDescription, start: int, until: int, held_versions: HeldVersions
+    transport: Transport,
+    node_index: int,
+    query: QueryDescription,
+    start: int,
+    until: int,
+    held_versions: HeldVersions,
+    includes_timing: bool,
 ) -> Generator[JsonObject, None, None]:
     path = format_query_path(query.name)
     body = transport.open_response(node_index, path, _SILENCE_TIMEOUT_SECONDS).json()
@@ -95,6 +117,8 @@ def _read_connection(
     parameters = {"from": f"{'' if start == BEGINNING else format_time(start)}@{first_id}"}
     if until != END:
         parameters["until"] = str(format_time(until))
+    if includes_timing:
+        parameters["alert_timing"] = "true"
     # A DECIMAL must not pass through a float, so fractional numbers then stay text until their column is decoded.
     has_decimals = any(column.type.startswith("DECIMAL") for column in query.columns)
     with closing(

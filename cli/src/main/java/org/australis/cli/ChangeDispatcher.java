@@ -1,5 +1,7 @@
 package org.australis.cli;
 
+import org.australis.core.time.Timestamps;
+import org.australis.cli.PendingTriggers.Trigger;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -37,17 +39,17 @@ final class ChangeDispatcher {
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopDispatching));
         AlertChange unfinished = subscriber.findUnfinishedAction();
         if (unfinished != null && triggers != null) {
-            triggers.reportUnknownStart(unfinished.row(), formatChange(unfinished));
+            triggers.reportUnknownStart(createTrigger(unfinished));
             subscriber.endAction();
+        }
+        if (triggers != null) {
+            triggers.startPendingCommands(dispatchPermit);
         }
         for (List<AlertChange> changes = subscriber.readChanges();
                 !changes.isEmpty();
                 changes = subscriber.readChanges()) {
             for (AlertChange change : changes) {
-                try (TriggerRunner.PreparedCommand command =
-                        triggers != null && change.type() == AlertChange.Type.NEW && triggers.checkAge(change.row())
-                                ? triggers.prepareCommand(change.row(), formatChange(change))
-                                : null) {
+                try (TriggerRunner.PreparedCommand command = prepareCommand(change)) {
                     dispatchChange(change, command);
                 }
             }
@@ -64,7 +66,7 @@ final class ChangeDispatcher {
         try {
             printer.printChanges(List.of(change));
             // The alert has aged during the waits for a running command and for the reader of the output.
-            if (command == null || !Objects.requireNonNull(triggers).checkAge(change.row())) {
+            if (command == null || !command.checkAge()) {
                 subscriber.acknowledgeChanges(1);
             } else {
                 subscriber.beginAction();
@@ -76,8 +78,17 @@ final class ChangeDispatcher {
         }
     }
 
-    private String formatChange(AlertChange change) {
-        return EventJsonWriter.formatChange(subscriber.getQuery(), change);
+    /** Returns null if {@code change} starts no command. */
+    private TriggerRunner.@Nullable PreparedCommand prepareCommand(AlertChange change) throws IOException {
+        if (triggers == null || change.type() != AlertChange.Type.NEW) {
+            return null;
+        }
+        Trigger trigger = createTrigger(change);
+        return triggers.checkAge(trigger) ? triggers.prepareCommand(trigger) : null;
+    }
+
+    private Trigger createTrigger(AlertChange change) {
+        return new Trigger(change.row().formatId(), Timestamps.toInstant(change.row().getTime()), EventJsonWriter.formatChange(subscriber.getQuery(), change));
     }
 
     private void stopDispatching() {

@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import picocli.CommandLine.Mixin;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,17 +40,11 @@ final class ChangeOptions {
     @Nullable
     Duration maxAge;
 
-    @Option(
-            names = "--withdraw-after",
-            paramLabel = "DURATION",
-            converter = Converters.DurationConverter.class,
-            description = "Withdraw an alert once the stable record is DURATION past its result time without its id."
-                    + " Default: 30s. Implies --changes.")
-    @Nullable
-    Duration withdrawalDelay;
+    @Mixin
+    AlertTimingOptions timing = new AlertTimingOptions();
 
     boolean isEnabled() {
-        return changes || stateFile != null || command != null || withdrawalDelay != null;
+        return changes || stateFile != null || command != null || timing.isSpecified();
     }
 
     AlertOptions createAlertOptions(Path clusterDirectory, String query, long from, long until) {
@@ -64,7 +59,7 @@ final class ChangeOptions {
         return new AlertOptions(
                 from,
                 until,
-                withdrawalDelay == null ? AlertOptions.DEFAULT.withdrawalDelayNanos() : withdrawalDelay.toNanos(),
+                timing.findWithdrawalDelayNanos(), timing.findIdRetentionNanos(),
                 file);
     }
 }

@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -37,12 +38,8 @@ final class PublishCommand implements Callable<Integer> {
                     "Publish each change of an alert, tentative ones too, with a GCN alert_type. Default: stable rows.")
     boolean changes;
 
-    @Option(
-            names = "--withdraw-after",
-            paramLabel = "DURATION",
-            converter = Converters.DurationConverter.class,
-            description = "As in subscribe --changes.")
-    Duration withdrawalDelay = Duration.ofNanos(AlertOptions.DEFAULT.withdrawalDelayNanos());
+    @Mixin
+    AlertTimingOptions timing = new AlertTimingOptions();
 
     @Option(
             names = "--from",
@@ -76,13 +73,17 @@ final class PublishCommand implements Callable<Integer> {
         }
         KafkaSettings settings = kafka.loadSettings();
         try (AustralisClient client = cluster.connect("client")) {
-            String name = client.describeQuery(query).name();
+            QueryDescription description = client.describeQuery(query);
+            if (changes) {
+                timing.reportUnboundedDelay(description, spec.commandLine().getErr());
+            }
+            String name = description.name();
             KafkaOutput output = new KafkaOutput(
                     settings,
                     name,
                     from,
                     changes,
-                    withdrawalDelay.toNanos(),
+                    timing.findWithdrawalDelayNanos(), timing.findIdRetentionNanos(),
                     topic,
                     Objects.requireNonNullElse(stateTopic, topic + ".australis-state"),
                     Objects.requireNonNullElse(

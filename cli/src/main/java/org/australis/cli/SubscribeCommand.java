@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import java.util.Objects;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -120,10 +121,12 @@ final class SubscribeCommand implements Callable<Integer> {
                 : new TriggerRunner(
                         changeOptions.command,
                         changeOptions.maxAge,
+                        new PendingTriggers(Objects.requireNonNull(options.stateFile())),
                         spec.commandLine().getErr());
         try (AlertSubscriber subscriber = new AlertSubscriber(client, query, options, this::reportState)) {
             CsvEventPrinter csvPrinter = new CsvEventPrinter(output, subscriber::getQuery, false);
             ChangeDispatcher.ChangePrinter printer = changes -> {
+                changeOptions.timing.reportUnboundedDelay(subscriber.getQuery(), spec.commandLine().getErr());
                 if (format == Format.CSV) {
                     csvPrinter.printChanges(changes);
                 } else {

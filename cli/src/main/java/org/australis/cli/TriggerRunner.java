@@ -1,5 +1,7 @@
 package org.australis.cli;
 
+import org.australis.cli.PendingTriggers.Trigger;
+import org.australis.cli.PendingTriggers.State;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,7 +30,7 @@ final class TriggerRunner {
 
     /**
      * Checks that the shell word $3 and its interpreter are executable, opens file $1, writes a line, and runs command $2 once it has read one.
-     * Ctrl-C reaches the whole process group, so it is ignored.
+     * If that exits with 126 or 127, it copies the input to file $4. Ctrl-C reaches the whole process group, so it is ignored.
      */
     private static final String LAUNCH_SCRIPT = """
             trap '' INT TERM
@@ -54,68 +56,100 @@ final class TriggerRunner {
                 if [ "$(uname)" = Linux ]; then check_program "$*"; else check_program "$1"; fi
             }
             eval "check_command $3"
-            exec 3<"$1"
+            exec 3<"$1" 4<"$1"
             echo
             read -r _ || exit
-            trap - TERM
-            exec /bin/sh -c "$2" <&3 3<&- >&2
+            exec >&2
+            (trap - TERM; exec /bin/sh -c "$2" <&3 3<&- 4<&-)
+            status=$?
+            case $status in 126 | 127)
+                umask 077
+                mkdir -p "${4%/*}" && cat <&4 >"$4.tmp" && sync "$4.tmp" && mv "$4.tmp" "$4" && sync "${4%/*}"
+            esac
+            exit $status
             """;
 
     private final String command;
     private final @Nullable Duration maxAge;
+    private final PendingTriggers pendingTriggers;
     private final PrintWriter errors;
     private final Semaphore processPermits = new Semaphore(MAX_PROCESS_COUNT);
     private final AtomicInteger failureCount = new AtomicInteger();
     private volatile boolean hasUnstartableProgram;
 
-    TriggerRunner(String command, @Nullable Duration maxAge, PrintWriter errors) {
+    TriggerRunner(String command, @Nullable Duration maxAge, PendingTriggers pendingTriggers, PrintWriter errors) {
         this.command = command;
         this.maxAge = maxAge;
+        this.pendingTriggers = pendingTriggers;
         this.errors = errors;
     }
 
-    void reportUnknownStart(AlertRow row, String json) {
-        errors.println("alert " + row.formatId()
+    /** Starts the commands that an earlier run could not. {@code startPermit} is held during each start. */
+    void startPendingCommands(Semaphore startPermit) throws IOException {
+        for (Trigger trigger : pendingTriggers.listTriggers(State.STARTING)) {
+            reportUnknownStart(trigger);
+            pendingTriggers.deleteTrigger(trigger, State.STARTING);
+        }
+        for (Trigger trigger : pendingTriggers.listTriggers(State.PENDING)) {
+            try (PreparedCommand prepared = prepareCommand(trigger)) {
+                startPermit.acquireUninterruptibly();
+                try {
+                    pendingTriggers.beginStart(trigger);
+                    if (checkAge(trigger)) {
+                        prepared.startCommand();
+                    }
+                    pendingTriggers.deleteTrigger(trigger, State.STARTING);
+                } finally {
+                    startPermit.release();
+                }
+            }
+        }
+    }
+
+    void reportUnknownStart(Trigger trigger) {
+        errors.println("alert " + trigger.alertId()
                 + ": the previous run ended while it started the --exec command, which may not have run and is not retried: "
-                + json);
+                + trigger.json());
         errors.flush();
     }
 
-    /** Returns whether {@code row} is within {@code --max-age}, and reports it otherwise. */
-    boolean checkAge(AlertRow row) {
-        Instant time = Timestamps.toInstant(row.getTime());
+    /** Returns whether {@code trigger} is within {@code --max-age}, and reports it otherwise. */
+    boolean checkAge(Trigger trigger) {
+        Instant time = trigger.time();
         if (maxAge == null || !time.plus(maxAge).isBefore(Instant.now())) {
             return true;
         }
         errors.println(
-                "alert " + row.formatId() + ": --exec skipped, since its time " + time + " is older than --max-age");
+                "alert " + trigger.alertId() + ": --exec skipped, since its time " + time + " is older than --max-age");
         return false;
     }
 
     /**
      * Does everything that can fail before the command runs, so that a failure consumes no alert. The command will have
-     * {@code json} on its standard input, and its output goes to standard error. Blocks while too many commands run.
+     * the JSON of {@code trigger} on its standard input, and its output goes to standard error. Blocks while too many commands run.
      */
-    PreparedCommand prepareCommand(AlertRow row, String json) throws IOException {
+    PreparedCommand prepareCommand(Trigger trigger) throws IOException {
         awaitPermits(1);
         if (hasUnstartableProgram) {
+            // The next run lists the pending triggers once, so those of the running commands must be stored by then.
+            awaitPermits(MAX_PROCESS_COUNT);
             throw AustralisException.invalid(
-                    "alert " + row.formatId()
+                    "alert " + trigger.alertId()
                             + " is left for the next run, since the --exec command could not start a program (exit code 126 or 127)");
         }
         // Unlike a pipe, a file is complete even if this process is killed right after the start.
         Path input = Files.createTempFile("australis-alert", ".json");
         try {
-            Files.writeString(input, json + "\n");
+            Files.writeString(input, trigger.json() + "\n");
             Process process = new ProcessBuilder(
-                            "/bin/sh", "-c", LAUNCH_SCRIPT, "sh", input.toString(), command, findProgramWord())
+                            "/bin/sh", "-c", LAUNCH_SCRIPT, "sh", input.toString(), command, findProgramWord(), pendingTriggers.resolveFile(trigger, State.PENDING).toString())
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
             if (process.getInputStream().read() < 0) {
                 throw new IOException(
-                        "alert " + row.formatId() + ": the shell of the --exec command ended before it was ready");
+                        "alert " + trigger.alertId() + ": the shell of the --exec command ended before it was ready");
             }
-            return new PreparedCommand(row, process);
+            return new PreparedCommand(trigger, process);
         } finally {
             Files.delete(input);
         }
@@ -129,19 +163,23 @@ final class TriggerRunner {
 
     /** A shell that waits for {@link #startCommand}. Closing it before that ends the shell without running the command. */
     final class PreparedCommand implements Closeable {
-        private final AlertRow row;
+        private final Trigger trigger;
         private final Process process;
 
-        private PreparedCommand(AlertRow row, Process process) {
-            this.row = row;
+        private PreparedCommand(Trigger trigger, Process process) {
+            this.trigger = trigger;
             this.process = process;
+        }
+
+        boolean checkAge() {
+            return TriggerRunner.this.checkAge(trigger);
         }
 
         void startCommand() throws IOException {
             process.getOutputStream().write('\n');
             process.getOutputStream().flush();
             processPermits.acquireUninterruptibly();
-            var _ = process.onExit().thenRun(() -> recordExit(row, process.exitValue()));
+            var _ = process.onExit().thenRun(() -> recordExit(trigger, process.exitValue()));
         }
 
         @Override
@@ -160,14 +198,15 @@ final class TriggerRunner {
         }
     }
 
-    private void recordExit(AlertRow row, int exitCode) {
-        if (exitCode == NOT_EXECUTABLE_EXIT_CODE || exitCode == NOT_FOUND_EXIT_CODE) {
+    private void recordExit(Trigger trigger, int exitCode) {
+        boolean isPending = exitCode == NOT_EXECUTABLE_EXIT_CODE || exitCode == NOT_FOUND_EXIT_CODE;
+        if (isPending) {
             hasUnstartableProgram = true;
         }
         if (exitCode != 0) {
             failureCount.incrementAndGet();
             errors.println(
-                    "alert " + row.formatId() + ": the --exec command exited with " + exitCode + " and is not retried");
+                    "alert " + trigger.alertId() + ": the --exec command exited with " + exitCode + (isPending ? " and is left for the next run" : " and is not retried"));
         }
         processPermits.release();
     }

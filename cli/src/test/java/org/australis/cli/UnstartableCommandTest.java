@@ -20,9 +20,9 @@ class UnstartableCommandTest extends SingleNodeFixture {
     }
 
     @Test
-    void missingLaterProgramStopsTheDispatch() throws IOException {
+    void missingLaterProgramConsumesNoAlert() throws IOException {
         assertThat(countConsumedAlerts("stopped", "/bin/sh\nexec /absent/program", "rwx------"))
-                .isBetween(1, 16);
+                .isZero();
     }
 
     @Test
@@ -70,6 +70,7 @@ class UnstartableCommandTest extends SingleNodeFixture {
         Path log = Files.createFile(directory.resolve(table + ".log"));
         runScript(table, interpreter, permissions, log).assertFailure("--exec");
         runScript(table, "/usr/bin/env sh", "rwx------", log).assertSuccess();
+        assertThat(Files.readAllLines(log)).doesNotHaveDuplicates();
         return ALERT_COUNT - Files.readAllLines(log).size();
     }
 

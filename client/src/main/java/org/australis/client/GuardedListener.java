@@ -27,6 +27,11 @@ final class GuardedListener implements QueryListener {
     }
 
     @Override
+    public void onReplacement(AdminMethods.QueryDescription latestVersion) {
+        runCallback(() -> listener.onReplacement(latestVersion));
+    }
+
+    @Override
     public void onEvent(QueryEvent event) {
         runCallback(() -> listener.onEvent(event));
     }

@@ -1,5 +1,6 @@
 package org.australis.client;
 
+import org.australis.core.schema.AlertTiming;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     private long heldBytes;
     private boolean isClosedByCaller;
     private @Nullable QueryDescription query;
+    private AlertTiming alertTiming = AlertTiming.UNBOUNDED;
     private @Nullable AustralisException failure;
     private boolean paused;
     private boolean isResumable = true;
@@ -60,6 +62,13 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
             throw failure != null
                     ? ClientLoop.copyError(failure)
                     : new AustralisException(AustralisException.Code.UNAVAILABLE, "the subscriber is closed");
+        }
+    }
+
+    /** Returns the timing that holds for the events so far. Unlike that of {@link #getQuery}, it follows replacements. */
+    public AlertTiming getAlertTiming() {
+        synchronized (monitor) {
+            return alertTiming;
         }
     }
 
@@ -183,7 +192,15 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         public void onStart(QueryDescription description) {
             synchronized (monitor) {
                 query = description;
+                alertTiming = description.alertTiming();
                 monitor.notifyAll();
+            }
+        }
+
+        @Override
+        public void onReplacement(QueryDescription latestVersion) {
+            synchronized (monitor) {
+                alertTiming = latestVersion.alertTiming();
             }
         }
 

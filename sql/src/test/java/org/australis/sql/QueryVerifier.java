@@ -1,5 +1,7 @@
 package org.australis.sql;
 
+import java.util.stream.IntStream;
+import java.util.LongSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -75,6 +77,7 @@ final class QueryVerifier implements AutoCloseable {
         Set<Long> digests = new HashSet<>();
         Set<Long> startDigests = new HashSet<>();
         Set<PlanNode> verifiedScans = new HashSet<>();
+        Set<List<Long>> alertTimings = new HashSet<>();
         long start = shape.drawTime(new SplittableRandom(select.hashCode()), 1);
         for (Placement placement : List.of(Placement.FUSED, Placement.STAGED)) {
             for (int parallelism : List.of(1, 3)) {
@@ -88,6 +91,7 @@ final class QueryVerifier implements AutoCloseable {
                     }
                 }
                 Batch result = runQuery(plan);
+                alertTimings.add(verifyAlertTimings(plan, result, description));
                 if (digests.add(RowHash.computeDigest(result))) {
                     assertThat(DuckDbOracle.formatRows(plan.schema(), result))
                             .as("%s", description)
@@ -120,7 +124,22 @@ final class QueryVerifier implements AutoCloseable {
         assertThat(startDigests)
                 .as("digests from start %d of %s", start, select)
                 .hasSize(1);
+        assertThat(alertTimings).as("id retentions of %s", select).hasSize(1);
         return expected.size();
+    }
+
+    /** Checks the id retention that each column gives as a key against the offsets in {@code result}, and returns the retentions. */
+    private static List<Long> verifyAlertTimings(QueryPlan plan, Batch result, String description) {
+        return Lists.map(Lists.createRange(0, plan.schema().size()), column -> {
+            long retention = TestTables.deriveAlertTiming(List.of(plan), column, List.of()).idRetentionNanos();
+            if (retention != Timestamps.END && !result.isEmpty()) {
+                LongSummaryStatistics offsets = IntStream.range(0, result.rowCount())
+                        .mapToLong(row -> result.times()[row] - result.getLongs(column)[row])
+                        .summaryStatistics();
+                assertThat(offsets.getMax() - offsets.getMin()).as("column %d of %s", column, description).isLessThanOrEqualTo(retention);
+            }
+            return retention;
+        });
     }
 
     /** Returns a query that must have the same rows and result times. */

@@ -1,5 +1,9 @@
 package org.australis.sql;
 
+import org.australis.sql.time.AlertTimingAnalysis;
+import org.australis.core.schema.KeyTolerance;
+import java.util.Objects;
+import org.australis.core.schema.AlertTiming;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,6 +71,10 @@ final class TestTables {
 
     static QueryPlan planQuery(String select, Placement placement, int parallelism) {
         return QueryPlanner.plan(SqlText.of(select), CATALOG, new PlannerOptions(placement, parallelism));
+    }
+
+    static AlertTiming deriveAlertTiming(List<QueryPlan> plans, int keyColumn, List<KeyTolerance> tolerances) {
+        return AlertTimingAnalysis.deriveTiming(plans, List.of(keyColumn), tolerances, name -> Objects.requireNonNull(CATALOG.findTable(name)));
     }
 
     static QueryPlan planQuery(String select) {

@@ -1,5 +1,7 @@
 package org.australis.client.json;
 
+import org.australis.core.time.Timestamps;
+import org.australis.core.schema.AlertTiming;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -65,6 +67,15 @@ public final class EventJsonWriter {
         generator.writeEndObject();
     }
 
+    /** Writes an {@code alert_timing} object. An unbounded duration is null. */
+    public void writeAlertTiming(AlertTiming timing) throws IOException {
+        generator.writeStartObject();
+        generator.writeStringField("type", "alert_timing");
+        writeDuration("withdrawal_delay_nanos", timing.withdrawalDelayNanos());
+        writeDuration("id_retention_nanos", timing.idRetentionNanos());
+        generator.writeEndObject();
+    }
+
     /** Returns a change as one JSON object, without a line terminator. */
     public static String formatChange(QueryDescription query, AlertChange change) {
         return formatChange(query, change, Map.of());
@@ -79,6 +90,9 @@ public final class EventJsonWriter {
             JsonFields.writeEnum(generator, "type", change.type());
             generator.writeStringField("query", query.name());
             generator.writeStringField("id", row.formatId());
+            if (!query.keyTolerances().isEmpty()) {
+                generator.writeStringField("row_id", computeRowIds(query, row.toBatch()).getFirst());
+            }
             JsonFields.writeTimestamp(generator, "time", row.getTime());
             generator.writeBooleanField("stable", change.stable());
             new EventJsonWriter(generator, () -> query).writeValues(query.schema(), row.batch(), row.index());
@@ -91,6 +105,10 @@ public final class EventJsonWriter {
             throw new UncheckedIOException(exception);
         }
         return text.toString();
+    }
+
+    private void writeDuration(String name, long nanos) throws IOException {
+        generator.writeObjectField(name, nanos == Timestamps.END ? null : nanos);
     }
 
     private void writeSpan(String type, long from, long to) throws IOException {

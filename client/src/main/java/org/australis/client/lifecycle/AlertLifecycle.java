@@ -1,6 +1,6 @@
 package org.australis.client.lifecycle;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import org.australis.core.schema.AlertTiming;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,9 +32,16 @@ import org.jspecify.annotations.Nullable;
  * {@code lifecycle-cases.json}. See journal/alert-lifecycle.md.
  */
 public final class AlertLifecycle {
-    static final int MAX_CLOSED_ID_COUNT = 1_000_000;
+    static final int MAX_CLOSED_ID_COUNT = 2_000_000;
+    static final int MAX_MATCHABLE_ALERT_COUNT = 200_000;
     static final int MAX_TENTATIVE_ROW_COUNT = 1_000_000;
     private static final int STORED_PART_ROW_COUNT = 1024;
+
+    /** Precedes the id retention in a snapshot. An earlier snapshot begins with the key columns, which are never negative. */
+    private static final List<Integer> ID_RETENTION_MARKER = List.of(-1);
+
+    /** The id retention of an earlier snapshot. Its log was written with eviction by count, and must replay to the same changes. */
+    private static final long EVICTION_BY_COUNT = -1;
 
     private final List<Integer> keyColumns;
     private final TentativeRows tentativeRows = new TentativeRows();
@@ -46,17 +53,18 @@ public final class AlertLifecycle {
     private final NavigableSet<AlertRow> withdrawalCandidates =
             new TreeSet<>(Comparator.comparingLong(AlertRow::getTime).thenComparingLong(AlertRow::id));
 
-    /** True for a confirmed id and false for a withdrawn one, least recently closed first. */
-    private final Long2ObjectLinkedOpenHashMap<Boolean> closedIds = new Long2ObjectLinkedOpenHashMap<>();
+    private final ClosedIds closedIds = new ClosedIds();
 
     /** Null if the key has no tolerance. */
     private @Nullable AlertMatcher matcher;
 
     private long stableFrontier;
+    private long idRetentionNanos = Timestamps.END;
 
     /** Creates the state of a subscription to {@code query} that begins at {@code from}. */
     public AlertLifecycle(QueryDescription query, long from) {
         this(query.keyColumns(), from);
+        idRetentionNanos = query.alertTiming().idRetentionNanos();
         matcher = query.keyTolerances().isEmpty() ? null : new AlertMatcher(query);
     }
 
@@ -68,10 +76,15 @@ public final class AlertLifecycle {
 
     /** Reads what {@link #writeState} wrote, up to the end of {@code reader}. */
     public static AlertLifecycle readState(WireReader reader) {
-        AlertLifecycle lifecycle = new AlertLifecycle(reader.readList(WireReader::readInt), reader.readLong());
-        for (int count = reader.readCount(MAX_CLOSED_ID_COUNT); count > 0; count--) {
-            lifecycle.closedIds.putAndMoveToLast(reader.readLong(), reader.readBoolean());
+        List<Integer> keyColumns = reader.readList(WireReader::readInt);
+        long idRetentionNanos = EVICTION_BY_COUNT;
+        if (keyColumns.equals(ID_RETENTION_MARKER)) {
+            idRetentionNanos = reader.readLong();
+            keyColumns = reader.readList(WireReader::readInt);
         }
+        AlertLifecycle lifecycle = new AlertLifecycle(keyColumns, reader.readLong());
+        lifecycle.idRetentionNanos = idRetentionNanos;
+        lifecycle.closedIds.readState(reader, lifecycle.stableFrontier);
         // A few bytes can expand to millions of rows, so the batches are decoded after the rest has proved valid.
         WireReader tentativeRows = lifecycle.skipRows(reader);
         WireReader openRows = lifecycle.skipRows(reader);
@@ -79,7 +92,7 @@ public final class AlertLifecycle {
         // The rows are in time order, so an alert ends with its latest one.
         for (AlertRow row : lifecycle.readRows(tentativeRows)) {
             lifecycle.tentativeRows.addRow(row);
-            if (!lifecycle.isConfirmed(row.id())) {
+            if (!lifecycle.closedIds.isConfirmed(row.id())) {
                 lifecycle.openAlerts.put(row.id(), row);
             }
         }
@@ -102,10 +115,6 @@ public final class AlertLifecycle {
                 rows.stream()
                         .gather(Gatherers.windowFixed(STORED_PART_ROW_COUNT))
                         .map(AlertRow::buildBatch));
-    }
-
-    private boolean isConfirmed(long id) {
-        return closedIds.containsKey(id) && closedIds.get(id);
     }
 
     /** Moves past a batch, and returns a reader at its start. */
@@ -135,12 +144,11 @@ public final class AlertLifecycle {
 
     /** Writes the whole state. The caller's format versions it. */
     public void writeState(WireWriter writer) {
+        writer.writeList(ID_RETENTION_MARKER, WireWriter::writeInt);
+        writer.writeLong(idRetentionNanos);
         writer.writeList(keyColumns, WireWriter::writeInt);
         writer.writeLong(stableFrontier);
-        writer.writeList(closedIds.long2ObjectEntrySet(), (target, entry) -> {
-            target.writeLong(entry.getLongKey());
-            target.writeBoolean(entry.getValue());
-        });
+        closedIds.writeState(writer, stableFrontier);
         writeRows(writer, tentativeRows.listRows());
         // The row of any other open alert is its latest tentative one. Earlier releases stored those here too.
         writeRows(writer, withdrawalCandidates);
@@ -155,9 +163,19 @@ public final class AlertLifecycle {
     }
 
     /**
-     * Applies the next event and returns the changes that it causes.
+     * Sets how long a closed alert is remembered; see {@link AlertTiming}. Returns whether that is a change, after which a caller
+     * that logs events must write a snapshot.
+     */
+    public boolean updateIdRetention(long nanos) {
+        boolean isChange = idRetentionNanos != nanos;
+        idRetentionNanos = nanos;
+        return isChange;
+    }
+
+    /**
+     * Applies the next event and returns the changes that it causes. Throws LIMIT_EXCEEDED, without applying it, if the state is full.
      *
-     * @param withdrawalDelayNanos see {@link AlertOptions}
+     * @param withdrawalDelayNanos see {@link AlertTiming}
      */
     public List<AlertChange> applyEvent(QueryEvent event, long withdrawalDelayNanos) {
         return switch (event) {
@@ -174,20 +192,25 @@ public final class AlertLifecycle {
         }
         List<AlertChange> changes = new ArrayList<>();
         while (!withdrawalCandidates.isEmpty()) {
-            changes.add(closeAlert(AlertChange.Type.WITHDRAWN, withdrawalCandidates.first()));
+            changes.add(closeAlert(AlertChange.Type.WITHDRAWN, withdrawalCandidates.first(), computeExpiredFrontier()));
         }
         return changes;
     }
 
     private List<AlertChange> applyStable(QueryEvent.Stable event, long withdrawalDelayNanos) {
-        List<AlertChange> changes = new ArrayList<>();
-        for (AlertRow row : identifyRows(event.rows())) {
-            if (!openAlerts.containsKey(row.id()) && !closedIds.containsKey(row.id())) {
-                changes.add(new AlertChange(AlertChange.Type.NEW, row, true, List.of()));
-            }
-            changes.add(closeAlert(AlertChange.Type.CONFIRMED, row));
+        long expiredFrontier = computeExpiredFrontier();
+        if (idRetentionNanos != EVICTION_BY_COUNT) {
+            expireAlerts(withdrawalDelayNanos);
+            requireCapacity();
         }
         stableFrontier = event.to();
+        List<AlertChange> changes = new ArrayList<>();
+        for (AlertRow row : identifyRows(event.rows())) {
+            if (!openAlerts.containsKey(row.id()) && !closedIds.containsId(row.id())) {
+                changes.add(new AlertChange(AlertChange.Type.NEW, row, true, List.of()));
+            }
+            changes.add(closeAlert(AlertChange.Type.CONFIRMED, row, expiredFrontier));
+        }
         for (long id : tentativeRows.removeSpan(Timestamps.BEGINNING, stableFrontier)) {
             scheduleWithdrawalIfAbsent(id);
         }
@@ -195,12 +218,32 @@ public final class AlertLifecycle {
                 && (stableFrontier == Timestamps.END
                         || Timestamps.add(withdrawalCandidates.first().getTime(), withdrawalDelayNanos)
                                 < stableFrontier)) {
-            changes.add(closeAlert(AlertChange.Type.WITHDRAWN, withdrawalCandidates.first()));
+            changes.add(closeAlert(AlertChange.Type.WITHDRAWN, withdrawalCandidates.first(), expiredFrontier));
         }
-        if (matcher != null) {
-            matcher.evictAlerts(Timestamps.subtract(stableFrontier, withdrawalDelayNanos));
-        }
+        expireAlerts(withdrawalDelayNanos);
         return changes;
+    }
+
+    /** Returns the latest frontier whose closed ids cannot recur at or after {@link #stableFrontier}. */
+    private long computeExpiredFrontier() {
+        return idRetentionNanos == EVICTION_BY_COUNT ? Timestamps.END : Timestamps.subtract(stableFrontier, idRetentionNanos);
+    }
+
+    private void expireAlerts(long withdrawalDelayNanos) {
+        closedIds.expireIds(computeExpiredFrontier());
+        if (matcher != null) {
+            matcher.evictAlerts(Timestamps.subtract(stableFrontier, Math.max(withdrawalDelayNanos, idRetentionNanos)));
+        }
+    }
+
+    private void requireCapacity() {
+        int limit = matcher == null ? MAX_CLOSED_ID_COUNT : MAX_MATCHABLE_ALERT_COUNT;
+        if ((matcher == null ? closedIds.getIdCount() : matcher.getAlertCount() - openAlerts.size()) > limit) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "over " + limit + " closed alerts can still recur, and would trigger again if they were forgotten;"
+                            + " pass --forget-after, or put a time in the query's key");
+        }
     }
 
     private List<AlertChange> applyTentative(QueryEvent.Tentative event) {
@@ -231,11 +274,11 @@ public final class AlertLifecycle {
 
             if (row == null) {
                 scheduleWithdrawalIfAbsent(id);
-            } else if (!isConfirmed(id)) {
+            } else if (!closedIds.isConfirmed(id)) {
                 AlertRow previous = removeOpenAlert(id);
                 openAlerts.put(id, row);
                 if (previous == null || !previous.hasSameValues(row)) {
-                    boolean isNew = previous == null && !closedIds.containsKey(id);
+                    boolean isNew = previous == null && !closedIds.containsId(id);
                     changes.add(new AlertChange(
                             isNew ? AlertChange.Type.NEW : AlertChange.Type.UPDATED,
                             row,
@@ -254,12 +297,10 @@ public final class AlertLifecycle {
         }
     }
 
-    private AlertChange closeAlert(AlertChange.Type type, AlertRow row) {
+    private AlertChange closeAlert(AlertChange.Type type, AlertRow row, long expiredFrontier) {
         removeOpenAlert(row.id());
-        closedIds.putAndMoveToLast(row.id(), type == AlertChange.Type.CONFIRMED);
-        if (closedIds.size() > MAX_CLOSED_ID_COUNT) {
-            closedIds.removeFirst();
-        }
+        closedIds.addId(row.id(), stableFrontier, type == AlertChange.Type.CONFIRMED);
+        closedIds.expireIds(expiredFrontier);
         return new AlertChange(type, row, true, List.of());
     }
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The Python client implements the same rules, and both are tested against {@code tolerance-cases.json}.
  */
 final class AlertMatcher {
-    /** Alerts beyond this count are forgotten, oldest first, once they are closed. */
+    /** Alerts beyond this count are forgotten, oldest first, once they are closed and their retention has passed. */
     static final int RETAINED_ALERT_COUNT = 10_000;
 
     private record Definition(Schema schema, List<Integer> exactColumns, List<KeyTolerance> tolerances) {}
@@ -106,6 +106,10 @@ final class AlertMatcher {
         return assignedRows;
     }
 
+    int getAlertCount() {
+        return alertsByTime.size();
+    }
+
     /** Forgets surplus alerts whose rows are all before {@code closedBefore}. */
     void evictAlerts(long closedBefore) {
         while (alertsByTime.size() > RETAINED_ALERT_COUNT
@@ -121,9 +125,8 @@ final class AlertMatcher {
             List<BigDecimal> point = readPoint(row, tolerance.columns());
             if (point == null) {
                 // NULL, NaN and the infinities match only the same values.
-                Batch singleRow = AlertRow.buildBatch(List.of(row));
                 exactHash =
-                        RowHash.mix(exactHash + points.size() + RowHash.hashKeys(singleRow, tolerance.columns())[0]);
+                        RowHash.mix(exactHash + points.size() + RowHash.hashKeys(row.toBatch(), tolerance.columns())[0]);
                 point = Collections.nCopies(tolerance.columns().size(), BigDecimal.ZERO);
             }
             points.add(point);

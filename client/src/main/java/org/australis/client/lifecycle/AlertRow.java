@@ -26,6 +26,11 @@ public record AlertRow(long id, Batch batch, int index) {
         return builder.build();
     }
 
+    /** Returns a batch with only this row. */
+    public Batch toBatch() {
+        return buildBatch(List.of(this));
+    }
+
     /** Returns the result time. */
     public long getTime() {
         return batch.times()[index];

@@ -87,6 +87,13 @@ final class AlertStore implements AutoCloseable {
         }
     }
 
+    /** Sets the id retention for the next events. All earlier changes must be acknowledged. */
+    void setIdRetention(long nanos) {
+        if (getLifecycle().updateIdRetention(nanos)) {
+            writeSnapshot();
+        }
+    }
+
     /** Applies and logs an event. All earlier changes must be acknowledged, since a snapshot does not hold them. */
     void applyEvent(QueryEvent event, long withdrawalDelayNanos) {
         if (file != null && file.isCompactionDue()) {

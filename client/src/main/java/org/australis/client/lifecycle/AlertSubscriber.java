@@ -1,5 +1,6 @@
 package org.australis.client.lifecycle;
 
+import org.australis.core.schema.AlertTiming;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -59,7 +60,9 @@ public final class AlertSubscriber implements AutoCloseable {
             } else if (event != null) {
                 boolean isLast = event instanceof QueryEvent.Stable stable && stable.to() == options.until();
                 store.bindQuery(subscriber.getQuery());
-                store.applyEvent(event, isLast ? 0 : options.withdrawalDelayNanos());
+                AlertTiming timing = subscriber.getAlertTiming().withOverrides(options.withdrawalDelayNanos(), options.idRetentionNanos());
+                store.setIdRetention(timing.idRetentionNanos());
+                store.applyEvent(event, isLast ? 0 : timing.withdrawalDelayNanos());
                 changes = store.listPendingChanges();
             }
         }

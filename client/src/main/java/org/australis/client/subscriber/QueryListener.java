@@ -9,6 +9,9 @@ public interface QueryListener {
     /** Called once, before the first event. */
     default void onStart(AdminMethods.QueryDescription query) {}
 
+    /** Called with the latest version when the subscription learns of a replacement, before that version's output. */
+    default void onReplacement(AdminMethods.QueryDescription latestVersion) {}
+
     void onEvent(QueryEvent event);
 
     /** Returns those of the nodes with a replica of the output from which to read. */

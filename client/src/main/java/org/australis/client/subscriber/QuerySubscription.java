@@ -184,6 +184,7 @@ public final class QuerySubscription {
         AdminMethods.QueryVersions known = versions;
         versions = described;
         if (hasNewVersion && known != null && sequencer != null) {
+            listener.onReplacement(described.versions().getLast());
             discardReplacedOutput(known.versions().getLast().id(), described, sequencer);
         }
         AdminMethods.QueryDescription description = selectVersion(described);

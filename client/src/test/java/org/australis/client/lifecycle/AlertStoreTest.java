@@ -1,5 +1,7 @@
 package org.australis.client.lifecycle;
 
+import org.australis.client.json.EventJsonWriter;
+import org.australis.core.schema.AlertTiming;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,8 +86,9 @@ class AlertStoreTest {
 
     @Test
     void fileSizeIsBoundedAndRecentIdsSurviveCompaction() throws IOException {
-        int eventCount = 3 * AlertLifecycle.MAX_CLOSED_ID_COUNT / 10_000;
+        int eventCount = 3 * ClosedIds.MIN_RETAINED_COUNT / 10_000;
         try (AlertStore store = openStore(1)) {
+            store.setIdRetention(0);
             for (int time = 0; time < eventCount; time++) {
                 store.applyEvent(new QueryEvent.Stable(time, time + 1, createRows(time, time * 10_000, 10_000)), 0);
                 store.acknowledgeChanges(20_000);
@@ -93,7 +96,7 @@ class AlertStoreTest {
             }
         }
         try (AlertStore store = openStore(1)) {
-            int oldestRetainedKey = 2 * AlertLifecycle.MAX_CLOSED_ID_COUNT;
+            int oldestRetainedKey = 2 * ClosedIds.MIN_RETAINED_COUNT;
             store.applyEvent(
                     new QueryEvent.Stable(eventCount, Timestamps.END, createRows(eventCount, oldestRetainedKey, 1)), 0);
             assertThat(formatChanges(store.listPendingChanges())).containsExactly("confirmed 2000000@0=0");
@@ -210,10 +213,9 @@ class AlertStoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K15", withExceptions = AssertionError.class)
     void confirmedIdIsNeverNewAgain() {
         AlertLifecycle lifecycle = new AlertLifecycle(describeQuery(1), 0);
-        lifecycle.applyEvent(new QueryEvent.Stable(0, 1, createRows(0, 0, AlertLifecycle.MAX_CLOSED_ID_COUNT + 1)), 0);
+        lifecycle.applyEvent(new QueryEvent.Stable(0, 1, createRows(0, 0, ClosedIds.MIN_RETAINED_COUNT + 1)), 0);
 
         assertThat(lifecycle.applyEvent(new QueryEvent.Stable(1, 2, createRows(1, 0, 1)), 0))
                 .map(AlertChange::type)
@@ -221,19 +223,17 @@ class AlertStoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K15", withExceptions = AssertionError.class)
-    void alertWhoseResultTimeMovesByAMinuteIsNotWithdrawn() {
+    void alertWithAnUnboundedDelayIsNotWithdrawnBeforeItsLaterRow() {
         AlertLifecycle lifecycle = new AlertLifecycle(describeQuery(1), 0);
 
         assertThat(Stream.of("tentative 0 10 a@1=5", "stable 0 60", "stable 60 70 a@61=5")
-                        .flatMap(event -> lifecycle.applyEvent(parseEvent(event), DELAY_NANOS).stream()))
+                        .flatMap(event -> lifecycle.applyEvent(parseEvent(event), describeQuery(1).alertTiming().withdrawalDelayNanos()).stream()))
                 .map(AlertChange::type)
                 .containsExactly(AlertChange.Type.NEW, AlertChange.Type.CONFIRMED);
     }
 
     @Test
-    @ExpectedToFail(value = "K15", withExceptions = AssertionError.class)
-    void subscribersAgreeOnTheIdOfAnAlertWithATolerance() {
+    void subscribersAgreeOnTheRowIdOfAConfirmationWithATolerance() {
         QueryDescription query = new QueryDescription(
                 1,
                 "q",
@@ -245,17 +245,54 @@ class AlertStoreTest {
                 0,
                 List.of(),
                 1,
-                List.of(new KeyTolerance(List.of(1), BigDecimal.TEN)));
+                List.of(new KeyTolerance(List.of(1), BigDecimal.TEN)), AlertTiming.UNBOUNDED);
         AlertLifecycle liveLifecycle = new AlertLifecycle(query, 0);
         liveLifecycle.applyEvent(parseEvent("tentative 0 10 a@1=5"), 0);
         QueryEvent stable = parseEvent("stable 0 10 a@1=6");
 
-        assertThat(liveLifecycle.applyEvent(stable, 0).getLast().row().id())
-                .isEqualTo(new AlertLifecycle(query, 0)
-                        .applyEvent(stable, 0)
-                        .getLast()
-                        .row()
-                        .id());
+        String recordId = EventJsonWriter.computeRowIds(query, ((QueryEvent.Stable) stable).rows()).getFirst();
+        assertThat(List.of(liveLifecycle, new AlertLifecycle(query, 0)))
+                .map(lifecycle -> EventJsonWriter.formatChange(query, lifecycle.applyEvent(stable, 0).getLast()))
+                .allSatisfy(json -> assertThat(json).contains("\"row_id\":\"" + recordId + "\""));
+    }
+
+    @Test
+    void fullStateFailsUntilTheRetentionOfItsIdsHasPassed() throws IOException {
+        QueryEvent nextEvent = new QueryEvent.Stable(10, 11, createRows(10, 0, 1));
+        try (AlertStore store = openStore(1)) {
+            int rowCount = AlertLifecycle.MAX_CLOSED_ID_COUNT / 10 + 1;
+            for (int time = 0; time < 10; time++) {
+                store.applyEvent(new QueryEvent.Stable(time, time + 1, createRows(time, time * rowCount, rowCount)), 0);
+                store.acknowledgeChanges(2 * rowCount);
+            }
+            assertThatThrownBy(() -> store.applyEvent(nextEvent, 0)).hasMessageContaining("--forget-after");
+            store.setIdRetention(10);
+        }
+        try (AlertStore store = openStore(1)) {
+            assertThatThrownBy(() -> store.applyEvent(nextEvent, 0)).hasMessageContaining("--forget-after");
+            store.setIdRetention(9);
+            store.applyEvent(nextEvent, 0);
+        }
+        try (AlertStore store = openStore(1)) {
+            assertThat(formatChanges(store.listPendingChanges())).containsExactly("new 0@0=0", "confirmed 0@0=0");
+        }
+    }
+
+    /** The acknowledgements in the log count changes, so a replay must give those that the earlier release gave. */
+    @Test
+    void logAfterASnapshotWithoutAnIdRetentionReplaysWithEvictionByCount() {
+        WireWriter snapshot = new WireWriter();
+        snapshot.writeList(List.of(0), WireWriter::writeInt);
+        snapshot.writeLong(0);
+        snapshot.writeVarLong(0);
+        DividedBatchCodec.writeBatch(snapshot, Batch.EMPTY);
+        DividedBatchCodec.writeBatch(snapshot, Batch.EMPTY);
+        AlertLifecycle lifecycle = AlertLifecycle.readState(new WireReader(snapshot.toByteArray()));
+        lifecycle.applyEvent(new QueryEvent.Stable(0, 1, createRows(0, 0, ClosedIds.MIN_RETAINED_COUNT + 1)), 0);
+
+        assertThat(formatChanges(lifecycle.applyEvent(new QueryEvent.Stable(1, 2, createRows(1, 0, 1)), 0)))
+                .containsExactly("new 0@0=0", "confirmed 0@0=0");
+        assertThat(lifecycle.updateIdRetention(0)).isTrue();
     }
 
     private AlertStore openStore(long queryId) throws IOException {

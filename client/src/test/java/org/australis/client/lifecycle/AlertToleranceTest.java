@@ -1,5 +1,7 @@
 package org.australis.client.lifecycle;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.australis.core.schema.AlertTiming;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -59,7 +61,7 @@ class AlertToleranceTest {
             List.of(
                     new KeyTolerance(List.of(1), BigDecimal.valueOf(100 * MILLISECOND)),
                     new KeyTolerance(List.of(2), BigDecimal.valueOf(5)),
-                    new KeyTolerance(List.of(3, 4), BigDecimal.ONE)));
+                    new KeyTolerance(List.of(3, 4), BigDecimal.ONE)), new AlertTiming(100 * MILLISECOND, 100 * MILLISECOND));
 
     record CaseFile(String description, Map<String, Case> cases) {}
 
@@ -113,6 +115,33 @@ class AlertToleranceTest {
         WireWriter snapshot = new WireWriter();
         lifecycle.writeState(snapshot);
         assertThat(snapshot.size()).isLessThan(9 * alertCount + 150 * AlertMatcher.RETAINED_ALERT_COUNT);
+    }
+
+    @Test
+    void closedAlertsBeyondTheRetainedCountMatchWithinTheIdRetention() {
+        int alertCount = 3 * AlertMatcher.RETAINED_ALERT_COUNT;
+        long frontier = (alertCount + 1) * SECOND;
+        AlertLifecycle lifecycle = new AlertLifecycle(QUERY, 0);
+        lifecycle.updateIdRetention(frontier);
+        lifecycle.applyEvent(new QueryEvent.Stable(0, frontier, createBursts(alertCount, 0)), 0);
+        Batch firstBurst = createBursts(1, 20);
+        firstBurst.times()[0] = frontier;
+
+        assertThat(copyThroughSnapshot(lifecycle).applyEvent(new QueryEvent.Stable(frontier, frontier + 1, firstBurst), 0))
+                .map(AlertChange::type)
+                .containsExactly(AlertChange.Type.CONFIRMED);
+    }
+
+    @Test
+    void failsInsteadOfForgettingAnAlertThatCanRecur() {
+        int alertCount = AlertLifecycle.MAX_MATCHABLE_ALERT_COUNT + 1;
+        long frontier = (alertCount + 1) * SECOND;
+        AlertLifecycle lifecycle = new AlertLifecycle(QUERY, 0);
+        lifecycle.updateIdRetention(Timestamps.END);
+        lifecycle.applyEvent(new QueryEvent.Stable(0, frontier, createBursts(alertCount, 0)), 0);
+
+        assertThatThrownBy(() -> lifecycle.applyEvent(new QueryEvent.Stable(frontier, frontier + 1, Batch.EMPTY), 0))
+                .hasMessageContaining("--forget-after");
     }
 
     private static AlertLifecycle copyThroughSnapshot(AlertLifecycle lifecycle) {

@@ -1,5 +1,6 @@
 package org.australis.connectors.kafka;
 
+import org.australis.core.schema.AlertTiming;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -25,7 +26,7 @@ final class AlertEncoder implements EventEncoder {
     private static final int MAX_UPDATE_COUNT = 10_000;
 
     private final long from;
-    private final long withdrawalDelayNanos;
+    private AlertTiming timing = AlertTiming.UNBOUNDED;
     private @Nullable AlertLifecycle lifecycle;
     private WireWriter unsavedEvents = new WireWriter();
     private int entryCount;
@@ -34,11 +35,10 @@ final class AlertEncoder implements EventEncoder {
     private long remainingUpdateBytes;
 
     /** {@code from} applies if there is no {@code state}. Until the first event, the state is only that time. */
-    AlertEncoder(long from, long withdrawalDelayNanos, List<byte[]> state) {
+    AlertEncoder(long from, List<byte[]> state) {
         this.from = !state.isEmpty() && state.getFirst().length == Long.BYTES
                 ? ByteBuffer.wrap(state.getFirst()).getLong()
                 : from;
-        this.withdrawalDelayNanos = withdrawalDelayNanos;
         if (!state.isEmpty() && state.getFirst().length > Long.BYTES) {
             AlertLifecycle restored = AlertLifecycle.readState(new WireReader(state.getFirst()));
             state.stream().skip(1).forEach(update -> replayEvents(restored, new WireReader(update)));
@@ -52,9 +52,18 @@ final class AlertEncoder implements EventEncoder {
     }
 
     @Override
+    public void setAlertTiming(AlertTiming newTiming) {
+        timing = newTiming;
+    }
+
+    @Override
     public List<Message> encodeEvent(QueryDescription query, QueryEvent event) {
         AlertLifecycle current = lifecycle != null ? lifecycle : new AlertLifecycle(query, from);
         lifecycle = current;
+        if (current.updateIdRetention(timing.idRetentionNanos())) {
+            // Only a snapshot holds the retention.
+            remainingUpdateBytes = 0;
+        }
         switch (event) {
             case QueryEvent.Stable stable -> logEvent(true, stable.from(), stable.to(), stable.rows());
             case QueryEvent.Tentative tentative ->
@@ -63,7 +72,7 @@ final class AlertEncoder implements EventEncoder {
         }
         List<Message> messages = new ArrayList<>();
         for (Iterator<AlertChange> changes =
-                        current.applyEvent(event, withdrawalDelayNanos).iterator();
+                        current.applyEvent(event, timing.withdrawalDelayNanos()).iterator();
                 changes.hasNext(); ) {
             AlertChange change = changes.next();
             // An alert that was never tentative is new and confirmed at once, which is one notice.
@@ -138,7 +147,7 @@ final class AlertEncoder implements EventEncoder {
         unsavedEvents.writeLong(start);
         unsavedEvents.writeLong(end);
         DividedBatchCodec.writeBatch(unsavedEvents, rows);
-        unsavedEvents.writeLong(withdrawalDelayNanos);
+        unsavedEvents.writeLong(timing.withdrawalDelayNanos());
     }
 
     private static void replayEvents(AlertLifecycle target, WireReader reader) {

@@ -1,5 +1,6 @@
 package org.australis.connectors.kafka;
 
+import org.australis.core.schema.AlertTiming;
 import java.util.List;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
@@ -14,6 +15,9 @@ interface EventEncoder {
 
     /** Returns the result time from which to subscribe. */
     long getResumeTime();
+
+    /** Sets the timing of alerts for the next events. */
+    default void setAlertTiming(AlertTiming timing) {}
 
     List<Message> encodeEvent(QueryDescription query, QueryEvent event);
 

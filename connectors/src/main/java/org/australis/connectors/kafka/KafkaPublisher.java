@@ -90,7 +90,7 @@ public final class KafkaPublisher {
 
     private EventEncoder createEncoder(List<byte[]> state) {
         return output.publishesChanges()
-                ? new AlertEncoder(output.from(), output.withdrawalDelayNanos(), state)
+                ? new AlertEncoder(output.from(), state)
                 : new StableRowEncoder(output.from(), state);
     }
 
@@ -158,12 +158,13 @@ public final class KafkaPublisher {
         }
     }
 
-    private static List<EventEncoder.Message> encodeQueuedEvents(Subscriber subscriber, EventEncoder encoder) {
+    private List<EventEncoder.Message> encodeQueuedEvents(Subscriber subscriber, EventEncoder encoder) {
         List<EventEncoder.Message> records = new ArrayList<>();
         long startNanos = System.nanoTime();
         do {
             QueryEvent event = subscriber.next();
             if (!(event instanceof QueryEvent.Status)) {
+                encoder.setAlertTiming(subscriber.getAlertTiming().withOverrides(output.withdrawalDelayNanos(), output.idRetentionNanos()));
                 records.addAll(encoder.encodeEvent(subscriber.getQuery(), event));
             }
         } while (subscriber.hasQueuedEvent() && System.nanoTime() - startNanos < MAX_TRANSACTION_NANOS);

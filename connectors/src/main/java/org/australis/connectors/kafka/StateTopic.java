@@ -25,8 +25,8 @@ import org.australis.core.wire.Json;
 
 /** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
 final class StateTopic {
-    /** The encoders read all versions. Version 2 added tolerances, and version 3 a state that is only a start time, and entries of several records. */
-    private static final int VERSION = 3;
+    /** The encoders read all versions. Version 2 added tolerances, version 3 a state that is only a start time and entries of several records, and version 4 the id retention. */
+    private static final int VERSION = 4;
 
     /** In Base64, a part fits Kafka's default limit of 1 MiB per record. */
     private static final int PART_BYTES = 512 << 10;

@@ -1,5 +1,7 @@
 package org.australis.connectors.kafka;
 
+import org.australis.core.time.Timestamps;
+import org.australis.core.schema.AlertTiming;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,7 +27,7 @@ class AlertEncoderTest {
             new QueryDescription(1, "q", SCHEMA, List.of(0), 0, 0, false, 0, List.of());
 
     private final List<byte[]> state = new ArrayList<>();
-    private AlertEncoder encoder = new AlertEncoder(0, 0, state);
+    private AlertEncoder encoder = createEncoder(state);
     private long savedBytes;
 
     @ParameterizedTest
@@ -44,7 +46,7 @@ class AlertEncoderTest {
         for (int index = 0; index < events.size(); index++) {
             if (index == restartIndex) {
                 assertThat(state).hasSize(index + 1);
-                encoder = new AlertEncoder(0, 0, state);
+                encoder = createEncoder(state);
             }
             notices.addAll(publishEvent(events.get(index)));
         }
@@ -65,7 +67,7 @@ class AlertEncoderTest {
                         new QueryEvent.Version(createRows(10, 8, 1), List.of())));
         assertThat(publishEvent(event)).containsExactly("initial 1 7");
         assertThat(state).hasSize(2);
-        encoder = new AlertEncoder(0, 0, state);
+        encoder = createEncoder(state);
         assertThat(publishEvent(event)).isEmpty();
     }
 
@@ -78,7 +80,7 @@ class AlertEncoderTest {
         EventEncoder.StateEntry entry = encoder.saveState();
         assertThat(entry.index()).isZero();
 
-        encoder = new AlertEncoder(0, 0, List.of(entry.bytes()));
+        encoder = createEncoder(List.of(entry.bytes()));
         assertThat(encoder.getResumeTime()).isEqualTo(10);
         assertThat(encoder.encodeDrop(QUERY)).isEmpty();
     }
@@ -91,7 +93,13 @@ class AlertEncoderTest {
                     .hasSize(1);
         }
         assertThat(savedBytes).isLessThan(300L * alertCount);
-        assertThat(new AlertEncoder(0, 0, state).getResumeTime()).isEqualTo(alertCount);
+        assertThat(createEncoder(state).getResumeTime()).isEqualTo(alertCount);
+    }
+
+    private static AlertEncoder createEncoder(List<byte[]> storedState) {
+        AlertEncoder created = new AlertEncoder(0, storedState);
+        created.setAlertTiming(new AlertTiming(0, Timestamps.END));
+        return created;
     }
 
     private List<String> publishEvent(QueryEvent event) {

@@ -1,5 +1,7 @@
 package org.australis.node.admin;
 
+import org.australis.sql.time.AlertTimingAnalysis;
+import org.australis.core.schema.AlertTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -246,7 +248,7 @@ public final class AdminService {
     }
 
     private record StoredVersions(
-            List<QueryEntry> entries, QueryIdentityEntry identity, List<AdminMethods.FailedSpan> failedSpans) {}
+            List<QueryEntry> entries, QueryIdentityEntry identity, List<AdminMethods.FailedSpan> failedSpans, AlertTiming alertTiming) {}
 
     private CompletableFuture<StoredVersions> readVersions(NameRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
@@ -255,10 +257,14 @@ public final class AdminService {
             if (query.span().to() != Timestamps.END) {
                 throw AustralisException.invalid("'" + name + "' is a replaced version; use the name before the '@'");
             }
-            return new StoredVersions(
-                    query.listVersions(snapshot),
-                    QueryIdentityEntry.resolveIdentity(snapshot, query),
-                    listFailedSpans(snapshot, query));
+            List<QueryEntry> versions = query.listVersions(snapshot);
+            QueryIdentityEntry identity = QueryIdentityEntry.resolveIdentity(snapshot, query);
+            AlertTiming alertTiming = AlertTimingAnalysis.deriveTiming(
+                    versions.stream().map(QueryEntry::plan).toList(),
+                    query.keyColumns(),
+                    identity.keyTolerances(),
+                    table -> snapshot.get(TableEntry.KIND, table).definition());
+            return new StoredVersions(versions, identity, listFailedSpans(snapshot, query), alertTiming);
         });
     }
 
@@ -275,6 +281,6 @@ public final class AdminService {
                 query.stages().size() - 1,
                 query.listOutputNodes(),
                 versions.identity().firstId(),
-                versions.identity().keyTolerances());
+                versions.identity().keyTolerances(), versions.alertTiming());
     }
 }

@@ -1,5 +1,6 @@
 package org.australis.protocol.admin;
 
+import org.australis.core.schema.AlertTiming;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -193,6 +194,7 @@ public final class AdminMethods {
      * @param outputNodes the replicas of the last stage
      * @param firstId the {@code id} of the query's first version, which CREATE OR REPLACE QUERY leaves unchanged
      * @param keyTolerances the parts of the key in which the rows of one alert may differ
+     * @param alertTiming what the plans of all versions prove
      */
     @JsonIgnoreProperties("bridged_nodes") // An alert state file of version 1 has this property.
     public record QueryDescription(
@@ -207,11 +209,13 @@ public final class AdminMethods {
             List<String> outputNodes,
 
             long firstId,
-            List<KeyTolerance> keyTolerances) {
-        /** Supplies the last two components, which the description in an alert state file of version 1 lacks. */
+            List<KeyTolerance> keyTolerances,
+            AlertTiming alertTiming) {
+        /** Supplies the last three components, which the description in an alert state file of an earlier version can lack. */
         public QueryDescription {
             firstId = firstId == 0 ? id : firstId;
             keyTolerances = Objects.requireNonNullElse(keyTolerances, List.of());
+            alertTiming = Objects.requireNonNullElse(alertTiming, AlertTiming.UNBOUNDED);
         }
 
         /** Describes a query that has one version and an exact key. */
@@ -236,7 +240,7 @@ public final class AdminMethods {
                     outputStage,
                     outputNodes,
                     id,
-                    List.of());
+                    List.of(), AlertTiming.UNBOUNDED);
         }
     }
 }

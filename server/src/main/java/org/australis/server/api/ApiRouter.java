@@ -89,7 +89,7 @@ public final class ApiRouter implements HttpHandler {
                         "GET",
                         "/v1/queries/([^/]+)/events",
                         Permission.READ,
-                        Set.of("from", "until"),
+                        Set.of("from", "until", "alert_timing"),
                         events::streamEvents),
                 new Route("GET", "/v1/queries/([^/]+)/status", Permission.STATUS, Set.of(), this::sendStatus),
                 new Route("GET", "/v1/status", Permission.STATUS, Set.of(), this::sendStatus),

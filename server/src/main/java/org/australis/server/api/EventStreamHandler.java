@@ -1,5 +1,6 @@
 package org.australis.server.api;
 
+import org.australis.core.schema.AlertTiming;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -58,7 +59,7 @@ final class EventStreamHandler {
             try (body;
                     JsonGenerator generator =
                             Json.MAPPER.createGenerator(new BufferedOutputStream(body, CHUNK_BYTES))) {
-                writeEvents(subscriber, cursor.until(), generator, body, isSse);
+                writeEvents(subscriber, cursor.until(), generator, body, isSse, exchange.getParameters().containsKey("alert_timing"));
                 discardEvents(subscriber);
             }
         } catch (IOException exception) {
@@ -77,14 +78,21 @@ final class EventStreamHandler {
 
     @SuppressWarnings("UnusedVariable") // Assigning null to event frees its rows during the wait for the client.
     private static void writeEvents(
-            Subscriber subscriber, long until, JsonGenerator generator, SpoolingStream body, boolean isSse)
+            Subscriber subscriber, long until, JsonGenerator generator, SpoolingStream body, boolean isSse, boolean includesAlertTiming)
             throws IOException {
         EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
         String prefix = isSse ? "data: " : "";
         String suffix = isSse ? "\n\n" : "\n";
+        AlertTiming writtenTiming = null;
         try {
             while (subscriber.hasNext()) {
                 QueryEvent event = subscriber.next();
+                if (includesAlertTiming && event instanceof QueryEvent.Stable && !subscriber.getAlertTiming().equals(writtenTiming)) {
+                    writtenTiming = subscriber.getAlertTiming();
+                    generator.writeRaw(prefix);
+                    writer.writeAlertTiming(writtenTiming);
+                    generator.writeRaw(suffix);
+                }
                 if (isSse && event instanceof QueryEvent.Stable stable) {
                     generator.writeRaw("id: "
                             + EventCursors.formatEventId(subscriber.getQuery().firstId(), stable.to()) + "\n");

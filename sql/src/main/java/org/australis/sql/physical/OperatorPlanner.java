@@ -31,7 +31,7 @@ public final class OperatorPlanner {
     private final TermBudget termBudget = new TermBudget();
     private final List<TableDefinition> tables = new ArrayList<>();
     private final List<String> referenceTables = new ArrayList<>();
-    private final TimeAnalysis times = new TimeAnalysis(tables::get);
+    private final TimeAnalysis times = TimeAnalysis.createForTables(tables::get);
 
     private OperatorPlanner(Position queryPosition, TieColumns tieColumns) {
         this.tieColumns = tieColumns;

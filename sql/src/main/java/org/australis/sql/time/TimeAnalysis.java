@@ -1,5 +1,9 @@
 package org.australis.sql.time;
 
+import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
+import org.australis.engine.plan.PartialAggregateLayout.StateKind;
+import org.australis.engine.plan.PartialAggregateLayout.State;
+import org.australis.engine.plan.PartialAggregateLayout;
 import static org.australis.sql.time.RowTimes.UNTRACKED;
 
 import java.util.ArrayList;
@@ -16,15 +20,19 @@ import org.australis.engine.plan.TimeColumn;
 import org.australis.sql.logical.Lists;
 
 /**
- * Derives the {@link RowTimes} of each operator of a plan that is not yet divided into stages, from the result times that
+ * Derives the {@link RowTimes} of each operator of an operator tree or of one step, from the result times that
  * {@link PlanNode} specifies. Placement and parallelism are applied later, so they cannot change a result time.
  */
 public final class TimeAnalysis {
-    private final IntFunction<TableDefinition> tablesByPort;
+    private final IntFunction<RowTimes> timesByPort;
     private final IdentityHashMap<PlanNode, RowTimes> cache = new IdentityHashMap<>();
 
-    public TimeAnalysis(IntFunction<TableDefinition> tablesByPort) {
-        this.tablesByPort = tablesByPort;
+    TimeAnalysis(IntFunction<RowTimes> timesByPort) {
+        this.timesByPort = timesByPort;
+    }
+
+    public static TimeAnalysis createForTables(IntFunction<TableDefinition> tablesByPort) {
+        return new TimeAnalysis(port -> RowTimes.forTable(tablesByPort.apply(port)));
     }
 
     public RowTimes getTimes(PlanNode node) {
@@ -38,7 +46,7 @@ public final class TimeAnalysis {
 
     private RowTimes deriveTimes(PlanNode node) {
         return switch (node) {
-            case PlanNode.Input input -> RowTimes.forTable(tablesByPort.apply(input.port()));
+            case PlanNode.Input input -> timesByPort.apply(input.port());
             case PlanNode.Calc calc -> {
                 RowTimes times = getTimes(calc.input()).copy();
                 yield times.selectVariables(
@@ -53,25 +61,12 @@ public final class TimeAnalysis {
                         window.size(),
                         window.cumulative());
             case PlanNode.SessionAssign session -> assignSessions(session);
-            case PlanNode.WindowAggregate aggregate -> {
-                int start = aggregate.input().schema().size();
-                yield groupRows(
-                        assignWindows(
-                                getTimes(aggregate.input()),
-                                aggregate.timeColumn(),
-                                aggregate.slide(),
-                                aggregate.size(),
-                                aggregate.cumulative()),
-                        new TimeColumn(start + 1, aggregate.delay()),
-                        Lists.concatenate(List.of(start, start + 1), aggregate.keys()),
-                        aggregate.calls(),
-                        0);
-            }
+            case PlanNode.WindowAggregate aggregate -> aggregateWindows(aggregate);
             case PlanNode.GroupAggregate aggregate ->
-                groupRows(getTimes(aggregate.input()), aggregate.time(), aggregate.keys(), aggregate.calls(), 0);
+                groupRows(getTimes(aggregate.input()), aggregate.time(), aggregate.keys(), listExtremeArguments(aggregate.calls()), 0);
             case PlanNode.Over over ->
                 groupRows(
-                        getTimes(over.input()), over.time(), listColumns(over.input()), over.calls(), over.preceding());
+                        getTimes(over.input()), over.time(), listColumns(over.input()), listExtremeArguments(over.calls()), over.preceding());
             case PlanNode.ClusterAssign cluster -> assignClusters(cluster);
             case PlanNode.TopN topN -> delayRows(topN, topN.time());
             case PlanNode.Throttle throttle -> delayRows(throttle, throttle.time());
@@ -81,6 +76,36 @@ public final class TimeAnalysis {
                 delayRows(join, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()));
             case PlanNode.ReferenceJoin join -> padColumns(getTimes(join.input()), join);
         };
+    }
+
+    private RowTimes aggregateWindows(PlanNode.WindowAggregate aggregate) {
+        RowTimes input = getTimes(aggregate.input());
+        int start = aggregate.input().schema().size();
+        TimeColumn end = new TimeColumn(start + 1, aggregate.delay());
+        List<State> statesByColumn = PartialAggregateLayout.listStates(aggregate.calls()).stream()
+                .flatMap(state -> state.listFields().stream().map(_ -> state))
+                .toList();
+        if (aggregate.phase() == Phase.PARTIAL) {
+            long pane = Timestamps.computeGcd(aggregate.slide(), aggregate.size());
+            return groupRows(
+                    assignWindows(input, aggregate.timeColumn(), pane, pane, false),
+                    end,
+                    Lists.concatenate(List.of(start), aggregate.keys()),
+                    Lists.map(statesByColumn, state -> state.kind() == StateKind.MIN || state.kind() == StateKind.MAX ? state.argument() : UNTRACKED),
+                    0);
+        }
+        int firstStateColumn = 1 + aggregate.keys().size();
+        List<Integer> extremeArguments = aggregate.phase() == Phase.SINGLE
+                ? listExtremeArguments(aggregate.calls())
+                : Lists.map(aggregate.calls(), call -> isExtreme(call)
+                        ? firstStateColumn + statesByColumn.indexOf(PartialAggregateLayout.listCallStates(call).getFirst())
+                        : UNTRACKED);
+        return groupRows(
+                assignWindows(input, aggregate.timeColumn(), aggregate.slide(), aggregate.size(), aggregate.cumulative()),
+                end,
+                Lists.concatenate(List.of(start, start + 1), aggregate.keys()),
+                extremeArguments,
+                0);
     }
 
     private static RowTimes assignWindows(RowTimes input, int timeColumn, long slide, long size, boolean cumulative) {
@@ -132,20 +157,28 @@ public final class TimeAnalysis {
         return padColumns(groupRows(getTimes(input), time, listColumns(input), List.of(), 0), node);
     }
 
+    /** Returns the argument column of each MIN and MAX, and UNTRACKED for any other call. */
+    private static List<Integer> listExtremeArguments(List<AggregateCall> calls) {
+        return Lists.map(calls, call -> isExtreme(call) ? call.argument() : UNTRACKED);
+    }
+
+    private static boolean isExtreme(AggregateCall call) {
+        return call.kind() == AggregateCall.Kind.MIN || call.kind() == AggregateCall.Kind.MAX;
+    }
+
     /** Derives the output of an operator that emits {@code columns} and aggregates when the column {@code time} is complete. */
     private static RowTimes groupRows(
-            RowTimes input, TimeColumn time, List<Integer> columns, List<AggregateCall> calls, long preceding) {
+            RowTimes input, TimeColumn time, List<Integer> columns, List<Integer> extremeArguments, long preceding) {
         RowTimes times = input.copy();
         TimeBounds bounds = times.getBounds();
         int timeVariable = times.getVariable(time.index());
         List<Integer> variables = new ArrayList<>(Lists.map(columns, times::getVariable));
-        for (AggregateCall call : calls) {
-            boolean isExtreme = call.kind() == AggregateCall.Kind.MIN || call.kind() == AggregateCall.Kind.MAX;
-            if (isExtreme && times.isTracked(call.argument())) {
+        for (int argument : extremeArguments) {
+            if (argument != UNTRACKED && times.isTracked(argument)) {
                 // The value is that of some row of the group or frame.
-                long below = Timestamps.add(times.getMaxDifference(time.index(), call.argument()), preceding);
-                long above = times.getMaxDifference(call.argument(), time.index());
-                variables.add(bounds.addRelative(timeVariable, -below, above, times.getGrid(call.argument())));
+                long below = Timestamps.add(times.getMaxDifference(time.index(), argument), preceding);
+                long above = times.getMaxDifference(argument, time.index());
+                variables.add(bounds.addRelative(timeVariable, -below, above, times.getGrid(argument)));
             } else {
                 variables.add(UNTRACKED);
             }
@@ -219,6 +252,19 @@ public final class TimeAnalysis {
             case PlanNode.TopN topN -> computeOffsetRange(topN.input(), topN.time());
             case PlanNode.Over over -> over.preceding() + computeOffsetRange(over.input(), over.time());
             case PlanNode.IntervalJoin join -> computeJoinLookback(join);
+        };
+    }
+
+    /** Returns how much later than an input row an output row that contains or aggregates it can be, or {@code Timestamps.END}. */
+    long computeMaxDelay(PlanNode node) {
+        return switch (node) {
+            case PlanNode.ClusterAssign cluster -> cluster.maxDuration() + computeOffsetRange(cluster.input(), cluster.time());
+            case PlanNode.Throttle throttle -> computeOffsetRange(throttle.input(), throttle.time());
+            case PlanNode.Over over -> computeOffsetRange(over.input(), over.time());
+            case PlanNode.OrderedOver over -> computeOffsetRange(over.input(), over.time());
+            case PlanNode.TemporalJoin join ->
+                computeOffsetRange(join.left(), new TimeColumn(join.leftTime().index(), join.computeProbeDelay()));
+            default -> computeLookback(node);
         };
     }
 

@@ -1,0 +1,74 @@
+package org.australis.sql.time;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Function;
+import org.australis.core.schema.AlertTiming;
+import org.australis.core.schema.KeyTolerance;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.sql.logical.Lists;
+
+/** Derives a query's {@link AlertTiming} from its stored plans and its key. See journal/alert-lifecycle.md. */
+public final class AlertTimingAnalysis {
+    /** @param maxDelay the longest time from a table row to the result time of a row that contains or aggregates it */
+    private record StepOutput(RowTimes times, long maxDelay) {}
+
+    private AlertTimingAnalysis() {}
+
+    /**
+     * A key column whose offset from the result time is bounded limits both durations. Without one, an id can recur at any time,
+     * and an alert is withdrawn once its input has passed through all operators.
+     *
+     * @param plans those of all versions of the query, since an alert can have rows in several
+     */
+    public static AlertTiming deriveTiming(
+            List<QueryPlan> plans,
+            List<Integer> keyColumns,
+            List<KeyTolerance> tolerances,
+            Function<String, TableDefinition> tablesByName) {
+        List<StepOutput> outputs = Lists.map(plans, plan -> analyzeStep(plan, plan.stages().getLast(), tablesByName));
+        long idRetention = keyColumns.stream()
+                .filter(column -> outputs.stream().allMatch(output -> output.times().isBounded(column)))
+                .mapToLong(column -> Timestamps.add(computeOffsetRange(outputs, column), findTolerance(tolerances, column)))
+                .reduce(Timestamps.END, Math::min);
+        long maxDelay = outputs.stream().mapToLong(StepOutput::maxDelay).reduce(0, Math::max);
+        return new AlertTiming(idRetention != Timestamps.END ? idRetention : maxDelay, idRetention);
+    }
+
+    private static StepOutput analyzeStep(QueryPlan plan, QueryPlan.Step step, Function<String, TableDefinition> tablesByName) {
+        List<StepOutput> inputs = switch (step) {
+            case QueryPlan.Scan scan -> List.of(new StepOutput(RowTimes.forTable(tablesByName.apply(scan.table())), 0));
+            case QueryPlan.Stage stage ->
+                Lists.map(
+                        stage.inputs(),
+                        input -> analyzeStep(plan, (input.scan() ? plan.scans() : plan.stages()).get(input.index()), tablesByName));
+        };
+        TimeAnalysis analysis = new TimeAnalysis(port -> inputs.get(port).times());
+        return new StepOutput(analysis.getTimes(step.root()), computeMaxDelay(step.root(), analysis, inputs));
+    }
+
+    private static long computeMaxDelay(PlanNode node, TimeAnalysis analysis, List<StepOutput> inputs) {
+        if (node instanceof PlanNode.Input input) {
+            return inputs.get(input.port()).maxDelay();
+        }
+        long inputDelay = node.inputs().stream()
+                .mapToLong(input -> computeMaxDelay(input, analysis, inputs))
+                .reduce(0, Math::max);
+        return Timestamps.add(inputDelay, analysis.computeMaxDelay(node));
+    }
+
+    private static long computeOffsetRange(List<StepOutput> outputs, int column) {
+        return outputs.stream().mapToLong(output -> output.times().getMaxOffset(column)).max().orElseThrow()
+                - outputs.stream().mapToLong(output -> output.times().getMinOffset(column)).min().orElseThrow();
+    }
+
+    private static long findTolerance(List<KeyTolerance> tolerances, int column) {
+        return tolerances.stream()
+                .filter(tolerance -> tolerance.columns().contains(column))
+                .mapToLong(tolerance -> tolerance.limit().min(BigDecimal.valueOf(Timestamps.END)).longValue())
+                .reduce(0, Math::max);
+    }
+}
