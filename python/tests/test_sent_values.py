@@ -22,6 +22,14 @@ MASKED_TABLE = QTable({"ts": TIMES, "id": Masked(np.array([SOURCE_ID, 1]), mask=
 ROWS_BY_KIND = {
     "arrow": pa.table({"ts": TIMES, "id": [SOURCE_ID, None]}),
     "polars": pl.DataFrame({"ts": TIMES, "id": [SOURCE_ID, None]}),
+    "sparse": pd.DataFrame(
+        {
+            "ts": TIMES,
+            "id": pd.arrays.SparseArray(
+                np.array([SOURCE_ID]), sparse_index=pd.arrays.SparseArray([1, 0]).sp_index, fill_value=np.nan
+            ),
+        }
+    ),
     "masked_table": MASKED_TABLE,
     "masked_scalars": [dict(row) for row in MASKED_TABLE],
     "masked_constant": [{"ts": TIMES[0], "id": SOURCE_ID}, {"ts": TIMES[1], "id": np.ma.masked}],
@@ -152,6 +160,16 @@ def test_reference_table_is_reloaded_in_any_order(client: Client) -> None:
         client.load_reference_table("reordered", [{"id": 2}, {"id": 0}, {"id": 1}])
 
 
+def test_sparse_unsigned_integer_does_not_wrap(client: Client) -> None:
+    writer = create_table(client, "sparse_unsigned", "id BIGINT, amount DOUBLE")
+    values = pd.arrays.SparseArray(np.array([2**63 + 2048, 0], np.uint64))
+    with pytest.raises(AustralisError, match="out of range"):
+        writer.send_rows(pd.DataFrame({"ts": TIMES, "id": values}))
+    writer.send_rows(pd.DataFrame({"ts": TIMES, "amount": values}))
+    writer.close_streams()
+    assert [row["amount"] for row in read_values(client, "sparse_unsigned_all")] == [2**63 + 2048, 0]
+
+
 def test_float32_in_a_mapping_keeps_its_integer_value(client: Client) -> None:
     writer = create_table(client, "single_precision", "id BIGINT")
     writer.send_rows([{"ts": TIMES[0], "id": np.float32(2**30)}])
@@ -159,7 +177,9 @@ def test_float32_in_a_mapping_keeps_its_integer_value(client: Client) -> None:
     assert [row["id"] for row in read_values(client, "single_precision_all")] == [2**30]
 
 
-@pytest.mark.parametrize(("index", "dtype"), list(enumerate(["<f4", ">f4", "Float32", "float[pyarrow]", "category"])))
+@pytest.mark.parametrize(
+    ("index", "dtype"), list(enumerate(["<f4", ">f4", "Float32", "float[pyarrow]", "category", "Sparse[float32]"]))
+)
 def test_float32_column_is_a_decimal_by_its_shortest_text(client: Client, index: int, dtype: Any) -> None:
     writer = create_table(client, f"single_decimal_{index}", "dm DECIMAL(18, 6)")
     values = pd.Series(np.array([1234.56, np.nan], np.float32)).astype(dtype)

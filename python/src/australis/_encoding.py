@@ -117,6 +117,8 @@ def _convert_astropy_table(table: Any) -> pd.DataFrame:
 
 
 def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | list[str | None]:
+    if isinstance(values.array, pd.arrays.SparseArray):
+        values = pd.Series(_convert_to_dense(values.array), name=values.name)
     if column.kind == "TIMESTAMP":
         times = convert_to_times(values)
         return _pack_array("timestamp", times.to_numpy().astype("<i8"), times)
@@ -141,9 +143,21 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
     ]
 
 
+def _convert_to_dense(sparse: Any) -> Any:
+    """Replace `SparseArray.to_dense`, which fails or rounds if integers have a missing fill value."""
+    if sparse.sp_values.dtype.kind not in "iu":
+        return np.asarray(sparse)
+    is_fill_missing = pd.isna(sparse.fill_value)
+    integers = np.full(len(sparse), 0 if is_fill_missing else sparse.fill_value, sparse.sp_values.dtype)
+    mask = np.full(len(sparse), is_fill_missing)
+    integers[sparse.sp_index.indices] = sparse.sp_values
+    mask[sparse.sp_index.indices] = False
+    return pd.arrays.IntegerArray(integers, mask)
+
+
 def _is_single_precision(values: "pd.Series[Any]") -> bool:
     dtype = values.dtype.categories.dtype if isinstance(values.dtype, pd.CategoricalDtype) else values.dtype
-    return dtype.kind == "f" and getattr(dtype, "itemsize", None) == np.dtype(np.float32).itemsize
+    return dtype.kind == "f" and getattr(dtype, "itemsize", None) in (2, 4)
 
 
 def _has_ambiguous_float(values: "pd.Series[Any]") -> bool:
@@ -170,7 +184,7 @@ def _format_value(column: Column, value: object) -> str:
         return value.decode()
     if not pd.api.types.is_scalar(value):
         raise AustralisError("invalid", f"column {column.name!r}: expected {column.type}, not {type(value).__name__}")
-    if column.kind in ("BIGINT", "DECIMAL", "INT") and isinstance(value, np.floating) and value.is_integer():
+    if column.kind in ("BIGINT", "INT") and isinstance(value, np.floating) and value.is_integer():
         # The shortest text that identifies a float32 can be that of another integer.
         return str(int(value))
     return str(value)

@@ -1,5 +1,6 @@
 package org.australis.connectors.input;
 
+import org.australis.core.schema.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -39,7 +40,11 @@ final class ParquetDecoder {
     private final Function<ColumnReader, Object> decoder;
     private final Predicate<Object> isNullMarker;
 
-    ParquetDecoder(String name, Type type, NullMarker nullMarker) {
+    /** Whether a value is a REAL whose shortest digits count, as in a CAST. Those of the equal DOUBLE are longer. */
+    private final boolean usesDigitsOfReal;
+
+    /** {@code columnType} is that of the table column that the field supplies, or null if only {@code set} reads it. */
+    ParquetDecoder(String name, Type type, @Nullable DataType columnType, NullMarker nullMarker) {
         this.name = name;
 
         if (!type.isPrimitive()
@@ -51,6 +56,10 @@ final class ParquetDecoder {
         }
         decoder = createDecoder(type.asPrimitiveType());
         isNullMarker = nullMarker.createValueMatcher(number -> roundToType(number, type.asPrimitiveType()));
+        usesDigitsOfReal = columnType != null
+                && (columnType.kind() == DataType.Kind.DECIMAL || columnType.kind() == DataType.Kind.VARCHAR)
+                && (type.asPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.FLOAT
+                        || type.getLogicalTypeAnnotation() instanceof Float16LogicalTypeAnnotation);
     }
 
     private static double roundToType(double number, PrimitiveType type) {
@@ -67,11 +76,15 @@ final class ParquetDecoder {
         for (int row = 0; row < rowCount; row++) {
             if (reader.getCurrentDefinitionLevel() == presentLevel) {
                 Object value = decoder.apply(reader);
-                values[row] = isNullMarker.test(value) ? null : value;
+                values[row] = isNullMarker.test(value) ? null : narrowValue(value);
             }
             reader.consume();
         }
         return values;
+    }
+
+    private Object narrowValue(Object value) {
+        return usesDigitsOfReal && value instanceof Double number ? Float.valueOf(number.floatValue()) : value;
     }
 
     private Function<ColumnReader, Object> createDecoder(PrimitiveType type) {

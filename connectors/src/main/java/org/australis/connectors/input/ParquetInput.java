@@ -1,5 +1,7 @@
 package org.australis.connectors.input;
 
+import org.australis.core.schema.Field;
+import org.australis.core.schema.DataType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -154,12 +156,22 @@ final class ParquetInput {
         return selected;
     }
 
+    private @Nullable DataType findColumnType(String field) {
+        FieldNames fields = new FieldNames(names);
+        return context.rules().table().schema().fields().stream()
+                .filter(column -> !context.rules().layout().isAssigned(column.name()) && fields.findIndex(column.name()) == names.indexOf(field))
+                .map(Field::type)
+                .findFirst()
+                .orElse(null);
+    }
+
     private void readRowGroups(ParquetFileReader file) throws IOException {
         MessageType fileSchema = file.getFileMetaData().getSchema();
         List<ParquetDecoder> decoders = names.stream()
                 .map(name -> new ParquetDecoder(
                         name,
                         Objects.requireNonNull(typesByPath.get(name)),
+                        findColumnType(name),
                         context.rules().layout().nullMarker()))
                 .toList();
         MessageType schema = new MessageType(fileSchema.getName(), selectFields(fileSchema, ""));

@@ -99,6 +99,11 @@ class ValuesTest {
     }
 
     @Test
+    void floatKeepsItsIntegerValue() {
+        assertThat(Values.convertObject(DataType.BIGINT, 0x1p40f)).isEqualTo(1L << 40);
+    }
+
+    @Test
     void valuesOfAnotherKindAreRefused() {
         assertThatThrownBy(() -> Values.convertJson(DataType.INT, Json.MAPPER.readTree("[1]")))
                 .hasMessageContaining("JSON array");
