@@ -106,6 +106,18 @@ test("the editor runs statements and locates errors, and markup in a row stays t
   await page.close();
 });
 
+test("a dropped query is labelled so, and keeps its rows", async () => {
+  await runCommand(directory, "sql", "-e", "CREATE QUERY retired AS SELECT 'kept' AS label FROM detections");
+  const page = await openConsole(browser, `${urls[0]}/#/queries/retired`, token);
+  await page.getByRole("cell", { name: "kept" }).first().waitFor();
+  await runCommand(directory, "sql", "-e", "DROP QUERY retired");
+  await page.reload();
+  await page.locator("section[aria-label=retired] .badge.dropped").waitFor();
+  await page.getByRole("cell", { name: "kept" }).first().waitFor();
+  assert.equal(await page.locator(".badge.stalled").count(), 0);
+  await page.close();
+});
+
 test("both sides of a split show tentative rows and the cause, and then the correction", async () => {
   const pages = await Promise.all(
     [urls[0], urls[2]].map((url) => openConsole(browser, `${url}/#/queries/transients`, token)),

@@ -140,3 +140,55 @@ test("eight query tabs of one node all get rows", async (context) => {
     await waitForCell(await openConsole(profile, `${node.url}/#/queries/q`, "token"), "7");
   }
 });
+
+const SPLIT_STATUS = { state: "tentative", stable_frontier: formatTime(10), live_frontier: formatTime(120) };
+
+test("a page that is opened late in a split shows the stable rows", async (context) => {
+  const events = [
+    formatEvent("stable", -3600, ['{"a":"old"}']),
+    formatEvent("stable", 9, ['{"a":"recent"}']),
+    formatEvent("tentative", 119, ['{"a":"live"}']),
+  ];
+  const { page } = await openPage(context, { events, statusFields: SPLIT_STATUS });
+  for (const text of ["live", "recent", "old"]) {
+    await waitForCell(page, text);
+  }
+});
+
+test("a reconnection keeps the old tentative rows", async (context) => {
+  const { node, page } = await openPage(context, {
+    events: [formatEvent("tentative", 11, ['{"a":"old"}'])],
+    statusFields: { ...SPLIT_STATUS, live_frontier: formatTime(12) },
+  });
+  await waitForCell(page, "old");
+  node.statusFields = { ...SPLIT_STATUS, max_delay: "7s" };
+  await page.getByText("Max delay 7s").waitFor();
+  node.events.unshift(formatEvent("tentative", 119, ['{"a":"live"}']));
+  node.responses[0].destroy();
+  await waitForCell(page, "live");
+  await waitForCell(page, "old");
+});
+
+test("a long outage is read only as far as its rows are shown", async (context) => {
+  const events = [
+    formatEvent("tentative", 119, Array(1000).fill('{"a":"live"}')),
+    formatEvent("tentative", 100, ['{"a":"old"}']),
+  ];
+  const { page } = await openPage(context, { events, statusFields: SPLIT_STATUS });
+  await page.waitForRequest((request) => request.url().endsWith(`/events?from=${formatTime(119)}`));
+});
+
+test("the rows of an ended query return after an outage", async (context) => {
+  const { node, page } = await openPage(context, { events: [formatEvent("stable", 50, ['{"a":7}'], { to: null })] });
+  await waitForCell(page, "7");
+  node.isDown = true;
+  await page.locator("section[aria-label='Latest rows'] .error").waitFor();
+  node.isDown = false;
+  await waitForCell(page, "7");
+});
+
+test("the stable frontier is unknown without a replica", async (context) => {
+  const { page } = await openPage(context, { isReachable: false, statusFields: { stable_frontier: formatTime(0) } });
+  await page.getByText("The end of the stable record is unknown").waitFor();
+  assert.equal(await page.getByText("Stable up to").count(), 0);
+});

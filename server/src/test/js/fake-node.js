@@ -22,6 +22,8 @@ export async function startFakeNode(context, fields) {
     isPaused: false,
     isReachable: true,
     isTrimmed: false,
+    isDown: false,
+    statusFields: {},
     starts: [],
     responses: [],
     ...fields,
@@ -33,7 +35,9 @@ export async function startFakeNode(context, fields) {
     if (node.isPaused) {
       return;
     }
-    if (contentType) {
+    if (node.isDown) {
+      response.destroy();
+    } else if (contentType) {
       response.setHeader("Content-Type", contentType).end(readFileSync(new URL(fileName, FILES)));
     } else if (pathname.endsWith("/status")) {
       response.end(JSON.stringify(createStatus(node)));
@@ -65,7 +69,7 @@ export async function startFakeNode(context, fields) {
   return node;
 }
 
-function createStatus({ isReachable }) {
+function createStatus({ isReachable, statusFields }) {
   const frontier = isReachable ? formatTime(60) : null;
   const progress = { state: isReachable ? "stable" : "stalled", stable_frontier: frontier, live_frontier: frontier };
   const query = {
@@ -74,6 +78,8 @@ function createStatus({ isReachable }) {
     blockers: [],
     stages: [{ replicas_by_partition: [["a"]] }],
     fragments: isReachable ? [{ ...progress, stage: 0, partition: 0, node: "a" }] : [],
+    record_reachable: isReachable,
+    ...statusFields,
   };
   return { catalog_available: true, streams: [], queries: [query] };
 }

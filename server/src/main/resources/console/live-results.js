@@ -24,19 +24,22 @@ export function followResults(getQuery, setState, table, plot, signal) {
   let shownRows;
   let firstId = "";
   let hasEnded = false;
+  let hasError = false;
   let isStartExpired = false;
   let stableEndMillis = -Infinity;
   let history = createHistoryCursor(-Infinity);
 
   /**
-   * Follows the recent and live events, and meanwhile adds earlier rows.
+   * Follows the recent stable events and all later ones, and meanwhile adds earlier rows.
    * @param {string} path
    * @param {AbortSignal} streamSignal
    */
   async function readRows(path, streamSignal) {
-    const fromMillis = isStartExpired ? -Infinity : parseFrontier(getQuery().live_frontier) - RECENT_MILLIS;
-    if (fromMillis > stableEndMillis || fromMillis === -Infinity) {
-      history = createHistoryCursor(fromMillis);
+    const stableMillis = isStartExpired ? -Infinity : parseFrontier(getQuery().stable_frontier);
+    const fromMillis = Math.max(stableMillis - RECENT_MILLIS, findTentativeCutoff(rows));
+    const historyEndMillis = Math.min(fromMillis, stableMillis);
+    if (historyEndMillis > stableEndMillis || historyEndMillis === -Infinity) {
+      history = createHistoryCursor(historyEndMillis);
     }
     const connection = new AbortController();
     const connectionSignal = AbortSignal.any([streamSignal, connection.signal]);
@@ -46,6 +49,10 @@ export function followResults(getQuery, setState, table, plot, signal) {
     let isFirstSpan = true;
     try {
       for await (const event of readEvents(`${path}/events${from}`, connectionSignal)) {
+        if (event.type === "error" && event.code === "conflict" && event.message.endsWith(" was dropped")) {
+          hasEnded = true;
+          return;
+        }
         if (event.type === "error") {
           throw new Error(event.message, { cause: event.code });
         }
@@ -58,6 +65,9 @@ export function followResults(getQuery, setState, table, plot, signal) {
         if (event.type === "stable") {
           hasEnded = event.to === null;
           stableEndMillis = parseFrontier(event.to);
+        } else if (event.type === "tentative" && event.to && Date.parse(event.to) < findTentativeCutoff(rows)) {
+          // An outage is sent newest first, so the next connection omits the rest of it.
+          return;
         }
       }
     } finally {
@@ -72,7 +82,7 @@ export function followResults(getQuery, setState, table, plot, signal) {
   async function readEarlierRows(path, connectionSignal) {
     const needsRows = () =>
       rows.filter((row) => row.state === "stable" && Date.parse(row.time) >= history.endMillis).length < MAX_ROW_COUNT;
-    if (stableEndMillis > history.endMillis && needsRows()) {
+    if (needsRows()) {
       for await (const events of readHistory(path, history, connectionSignal)) {
         rows = events.reduce(applyEvent, rows);
         if (!needsRows()) {
@@ -103,12 +113,14 @@ export function followResults(getQuery, setState, table, plot, signal) {
       }
       // Without a replica of the last stage, the status has no current frontier.
       if (hasEnded || !query.fragments.some((fragment) => fragment.stage === query.stages.length - 1)) {
+        // No event will replace an earlier error.
+        shownRows = hasError ? undefined : shownRows;
         return;
       }
       await runWithStreamLock(signal, (streamSignal) => readRows(path, streamSignal));
     } catch (error) {
       isStartExpired ||= error instanceof Error && error.cause === "not_found";
-      shownRows = rows;
+      [shownRows, hasError] = [rows, true];
       table.replaceChildren(createError(error));
     } finally {
       setState(undefined);
@@ -116,11 +128,20 @@ export function followResults(getQuery, setState, table, plot, signal) {
   });
   repeatTask(signal, 500, () => {
     if (rows !== shownRows) {
-      shownRows = rows;
+      [shownRows, hasError] = [rows, false];
       table.replaceChildren(createResultTable(rows.slice(-TABLE_ROW_COUNT).reverse()));
       plot.replaceChildren(createSkyPlot(rows.slice(-MAX_ROW_COUNT)));
     }
   });
+}
+
+/**
+ * Returns the time before which a tentative row would not be kept, in milliseconds.
+ * @param {ResultRow[]} rows
+ */
+function findTentativeCutoff(rows) {
+  const tentativeRows = rows.filter((row) => row.state === "tentative");
+  return tentativeRows.length < MAX_ROW_COUNT ? -Infinity : Date.parse(tentativeRows[0].time);
 }
 
 /** @param {string | null} frontier */

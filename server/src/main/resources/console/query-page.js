@@ -23,7 +23,7 @@ export function createQueryPage(name, signal) {
   /** The subscription reports a change at once, whereas a status request is slow in a split. */
   function showSummary() {
     if (latestQuery) {
-      const state = subscriptionState ?? latestQuery.state;
+      const state = latestQuery.dropped ? "dropped" : (subscriptionState ?? latestQuery.state);
       const correction = state === "correcting" ? latestQuery.correction : undefined;
       recordState(latestQuery.name, state);
       summary.replaceChildren(...createSummary({ ...latestQuery, state, correction }));
@@ -59,8 +59,16 @@ export function createQueryPage(name, signal) {
 }
 
 /** @param {Query} query */
+function describeFrontier(query) {
+  if (!query.record_reachable) {
+    return "The end of the stable record is unknown, since no current replica answers.";
+  }
+  return query.ended ? "The output has ended." : `Stable up to ${query.stable_frontier ?? "its start"}.`;
+}
+
+/** @param {Query} query */
 function createSummary(query) {
-  const frontier = query.ended ? "The output has ended." : `Stable up to ${query.stable_frontier ?? "its start"}.`;
+  const frontier = describeFrontier(query);
   return [
     createElement("p", {}, createStateLabel(query), ` Max delay ${query.max_delay}. ${frontier}`),
     ...(query.plan_problem ? [createError(`The query is outdated: ${query.plan_problem}`)] : []),
@@ -102,7 +110,11 @@ function createStageTable(query, status) {
         return fragment
           ? [
               ...cells,
-              fragment.failure ? createError(fragment.failure) : createStateLabel(fragment),
+              fragment.failure
+                ? createError(fragment.failure)
+                : query.dropped
+                  ? createBadge("dropped")
+                  : createStateLabel(fragment),
               formatLag(inputFrontier, fragment.live_frontier),
               formatLag(inputFrontier, fragment.stable_frontier),
               `${Math.ceil(fragment.state_bytes / 1024)} KiB`,

@@ -1,5 +1,5 @@
 // The parts of the HTTP API's JSON that the console reads. See docs/http.md.
-export type State = "stable" | "tentative" | "correcting" | "stalled";
+export type State = "stable" | "tentative" | "correcting" | "stalled" | "dropped";
 export type Missing = {
   table?: string;
   region?: string;
@@ -27,6 +27,8 @@ export type Blocker = { cause: string; detail: string; missing: Missing[] };
 export type Query = Progress & {
   name: string;
   max_delay: string;
+  dropped: boolean;
+  record_reachable: boolean;
   plan_problem: string;
   blockers: Blocker[];
   stages: { deadline_nanos: number; replicas_by_partition: string[][] }[];

@@ -94,6 +94,7 @@ public final class StatusJsonWriter {
         generator.writeStartObject();
         generator.writeStringField("name", query.name());
         generator.writeStringField("max_delay", Durations.formatDuration(query.maxDelayNanos()));
+        generator.writeBooleanField("dropped", query.dropped());
         generator.writeBooleanField("record_reachable", query.recordReachable());
         writeProgress(query.state(), query.stableFrontier(), query.liveFrontier(), query.missing());
         writeCorrection(query.findCorrection());

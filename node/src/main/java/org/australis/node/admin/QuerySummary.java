@@ -32,6 +32,7 @@ final class QuerySummary {
         return new QueryStatus(
                 query.name(),
                 combineStates(outputs),
+                query.dropped(),
                 query.maxDelayNanos(),
                 frontier.time(),
                 frontier.isKnown(),

@@ -127,6 +127,7 @@ public record ClusterStatus(
     public record QueryStatus(
             String name,
             FeedState state,
+            boolean dropped,
             long maxDelayNanos,
             long stableFrontier,
             boolean recordReachable,
