@@ -45,10 +45,13 @@ final class AlertTimingOptions {
 
     /** Says once if no alert of {@code query} will be withdrawn before its record ends. */
     void reportUnboundedDelay(QueryDescription query, PrintWriter errors) {
-        if (!hasReportedUnboundedDelay && withdrawalDelay == null && query.alertTiming().withdrawalDelayNanos() == Timestamps.END) {
+        if (!hasReportedUnboundedDelay
+                && withdrawalDelay == null
+                && query.alertTiming().withdrawalDelayNanos() == Timestamps.END) {
             hasReportedUnboundedDelay = true;
-            errors.println(query.name() + ": a correction can extend a session without limit, so no alert is withdrawn before"
-                    + " the record ends; pass the longest session as --withdraw-after");
+            errors.println(
+                    query.name() + ": a correction can extend a session without limit, so no alert is withdrawn before"
+                            + " the record ends; pass the longest session as --withdraw-after");
         }
     }
 }

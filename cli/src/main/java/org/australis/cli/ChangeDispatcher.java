@@ -1,15 +1,14 @@
 package org.australis.cli;
 
-import org.australis.core.time.Timestamps;
-import org.australis.cli.PendingTriggers.Trigger;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.australis.cli.PendingTriggers.Trigger;
 import org.australis.client.json.EventJsonWriter;
 import org.australis.client.lifecycle.AlertChange;
 import org.australis.client.lifecycle.AlertSubscriber;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** Prints each change before it is acknowledged (at least once), and starts its command afterwards (at most once). */
@@ -88,7 +87,10 @@ final class ChangeDispatcher {
     }
 
     private Trigger createTrigger(AlertChange change) {
-        return new Trigger(change.row().formatId(), Timestamps.toInstant(change.row().getTime()), EventJsonWriter.formatChange(subscriber.getQuery(), change));
+        return new Trigger(
+                change.row().formatId(),
+                Timestamps.toInstant(change.row().getTime()),
+                EventJsonWriter.formatChange(subscriber.getQuery(), change));
     }
 
     private void stopDispatching() {

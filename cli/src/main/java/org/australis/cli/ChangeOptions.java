@@ -1,6 +1,5 @@
 package org.australis.cli;
 
-import picocli.CommandLine.Mixin;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.Locale;
 import java.util.UUID;
 import org.australis.client.lifecycle.AlertOptions;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code subscribe} for the alert lifecycle, as a mixin. */
@@ -56,10 +56,6 @@ final class ChangeOptions {
                     .resolve("alerts")
                     .resolve(UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)) + ".state");
         }
-        return new AlertOptions(
-                from,
-                until,
-                timing.findWithdrawalDelayNanos(), timing.findIdRetentionNanos(),
-                file);
+        return new AlertOptions(from, until, timing.findWithdrawalDelayNanos(), timing.findIdRetentionNanos(), file);
     }
 }

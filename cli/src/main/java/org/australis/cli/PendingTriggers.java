@@ -35,7 +35,8 @@ final class PendingTriggers {
     private final Path directory;
 
     PendingTriggers(Path stateFile) throws IOException {
-        directory = Path.of((Files.exists(stateFile) ? stateFile.toRealPath() : stateFile.toAbsolutePath()) + ".pending");
+        directory =
+                Path.of((Files.exists(stateFile) ? stateFile.toRealPath() : stateFile.toAbsolutePath()) + ".pending");
     }
 
     /** Returns the triggers in {@code state}, oldest first. */
@@ -47,7 +48,10 @@ final class PendingTriggers {
         try (var files = Files.newDirectoryStream(directory, "*." + state.extension)) {
             for (Path file : files) {
                 JsonNode change = Json.decode(Files.readAllBytes(file), JsonNode.class);
-                triggers.add(new Trigger(change.path("id").asText(), Instant.parse(change.path("time").asText()), Files.readString(file).strip()));
+                triggers.add(new Trigger(
+                        change.path("id").asText(),
+                        Instant.parse(change.path("time").asText()),
+                        Files.readString(file).strip()));
             }
         }
         triggers.sort(Comparator.comparing(Trigger::time).thenComparing(Trigger::alertId));

@@ -1,16 +1,14 @@
 package org.australis.cli;
 
-import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.australis.client.AustralisClient;
-import org.australis.client.lifecycle.AlertOptions;
 import org.australis.connectors.kafka.KafkaOutput;
 import org.australis.connectors.kafka.KafkaPublisher;
 import org.australis.connectors.kafka.KafkaSettings;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,7 +81,8 @@ final class PublishCommand implements Callable<Integer> {
                     name,
                     from,
                     changes,
-                    timing.findWithdrawalDelayNanos(), timing.findIdRetentionNanos(),
+                    timing.findWithdrawalDelayNanos(),
+                    timing.findIdRetentionNanos(),
                     topic,
                     Objects.requireNonNullElse(stateTopic, topic + ".australis-state"),
                     Objects.requireNonNullElse(

@@ -1,9 +1,9 @@
 package org.australis.cli;
 
-import java.util.Objects;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
@@ -126,7 +126,8 @@ final class SubscribeCommand implements Callable<Integer> {
         try (AlertSubscriber subscriber = new AlertSubscriber(client, query, options, this::reportState)) {
             CsvEventPrinter csvPrinter = new CsvEventPrinter(output, subscriber::getQuery, false);
             ChangeDispatcher.ChangePrinter printer = changes -> {
-                changeOptions.timing.reportUnboundedDelay(subscriber.getQuery(), spec.commandLine().getErr());
+                changeOptions.timing.reportUnboundedDelay(
+                        subscriber.getQuery(), spec.commandLine().getErr());
                 if (format == Format.CSV) {
                     csvPrinter.printChanges(changes);
                 } else {

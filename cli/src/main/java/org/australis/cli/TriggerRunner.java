@@ -1,7 +1,5 @@
 package org.australis.cli;
 
-import org.australis.cli.PendingTriggers.Trigger;
-import org.australis.cli.PendingTriggers.State;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -13,9 +11,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.australis.client.lifecycle.AlertRow;
+import org.australis.cli.PendingTriggers.State;
+import org.australis.cli.PendingTriggers.Trigger;
 import org.australis.core.AustralisException;
-import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the command of {@code subscribe --exec}. Commands run concurrently, so a slow one does not delay the next alert. */
@@ -142,7 +140,14 @@ final class TriggerRunner {
         try {
             Files.writeString(input, trigger.json() + "\n");
             Process process = new ProcessBuilder(
-                            "/bin/sh", "-c", LAUNCH_SCRIPT, "sh", input.toString(), command, findProgramWord(), pendingTriggers.resolveFile(trigger, State.PENDING).toString())
+                            "/bin/sh",
+                            "-c",
+                            LAUNCH_SCRIPT,
+                            "sh",
+                            input.toString(),
+                            command,
+                            findProgramWord(),
+                            pendingTriggers.resolveFile(trigger, State.PENDING).toString())
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
             if (process.getInputStream().read() < 0) {
@@ -205,8 +210,8 @@ final class TriggerRunner {
         }
         if (exitCode != 0) {
             failureCount.incrementAndGet();
-            errors.println(
-                    "alert " + trigger.alertId() + ": the --exec command exited with " + exitCode + (isPending ? " and is left for the next run" : " and is not retried"));
+            errors.println("alert " + trigger.alertId() + ": the --exec command exited with " + exitCode
+                    + (isPending ? " and is left for the next run" : " and is not retried"));
         }
         processPermits.release();
     }

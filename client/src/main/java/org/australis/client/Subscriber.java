@@ -1,6 +1,5 @@
 package org.australis.client;
 
-import org.australis.core.schema.AlertTiming;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.transport.Endpoint;

@@ -29,7 +29,8 @@ class AlertTimingTest {
 
     @Test
     void boundedKeyColumnGivesTheRangeOfItsOffset() {
-        assertThat(deriveTiming("SELECT a.ts FROM a JOIN b ON" + NEXT_MINUTE)).isEqualTo(new AlertTiming(MINUTE, MINUTE));
+        assertThat(deriveTiming("SELECT a.ts FROM a JOIN b ON" + NEXT_MINUTE))
+                .isEqualTo(new AlertTiming(MINUTE, MINUTE));
         assertThat(deriveTiming("SELECT MIN(ts), SUM(x)" + WINDOWS)).isEqualTo(new AlertTiming(MINUTE - 1, MINUTE - 1));
     }
 
@@ -63,6 +64,7 @@ class AlertTimingTest {
     }
 
     private static AlertTiming deriveTiming(String... versions) {
-        return TestTables.deriveAlertTiming(Stream.of(versions).map(TestTables::planQuery).toList(), 0, List.of());
+        return TestTables.deriveAlertTiming(
+                Stream.of(versions).map(TestTables::planQuery).toList(), 0, List.of());
     }
 }

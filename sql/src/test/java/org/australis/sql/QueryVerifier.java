@@ -1,17 +1,17 @@
 package org.australis.sql;
 
-import java.util.stream.IntStream;
-import java.util.LongSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -131,12 +131,15 @@ final class QueryVerifier implements AutoCloseable {
     /** Checks the id retention that each column gives as a key against the offsets in {@code result}, and returns the retentions. */
     private static List<Long> verifyAlertTimings(QueryPlan plan, Batch result, String description) {
         return Lists.map(Lists.createRange(0, plan.schema().size()), column -> {
-            long retention = TestTables.deriveAlertTiming(List.of(plan), column, List.of()).idRetentionNanos();
+            long retention = TestTables.deriveAlertTiming(List.of(plan), column, List.of())
+                    .idRetentionNanos();
             if (retention != Timestamps.END && !result.isEmpty()) {
                 LongSummaryStatistics offsets = IntStream.range(0, result.rowCount())
                         .mapToLong(row -> result.times()[row] - result.getLongs(column)[row])
                         .summaryStatistics();
-                assertThat(offsets.getMax() - offsets.getMin()).as("column %d of %s", column, description).isLessThanOrEqualTo(retention);
+                assertThat(offsets.getMax() - offsets.getMin())
+                        .as("column %d of %s", column, description)
+                        .isLessThanOrEqualTo(retention);
             }
             return retention;
         });

@@ -1,17 +1,16 @@
 package org.australis.sql;
 
-import org.australis.sql.time.AlertTimingAnalysis;
-import org.australis.core.schema.KeyTolerance;
-import java.util.Objects;
-import org.australis.core.schema.AlertTiming;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.DataType;
+import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
@@ -21,6 +20,7 @@ import org.australis.sql.catalog.MemoryCatalog;
 import org.australis.sql.statement.PlannerOptions;
 import org.australis.sql.statement.StatementParser;
 import org.australis.sql.syntax.SqlText;
+import org.australis.sql.time.AlertTimingAnalysis;
 
 /** Small tables whose rows lie on both sides of the epoch, on and next to window bounds, with NULLs and duplicates. */
 final class TestTables {
@@ -74,7 +74,8 @@ final class TestTables {
     }
 
     static AlertTiming deriveAlertTiming(List<QueryPlan> plans, int keyColumn, List<KeyTolerance> tolerances) {
-        return AlertTimingAnalysis.deriveTiming(plans, List.of(keyColumn), tolerances, name -> Objects.requireNonNull(CATALOG.findTable(name)));
+        return AlertTimingAnalysis.deriveTiming(
+                plans, List.of(keyColumn), tolerances, name -> Objects.requireNonNull(CATALOG.findTable(name)));
     }
 
     static QueryPlan planQuery(String select) {

@@ -1,7 +1,5 @@
 package org.australis.client.json;
 
-import org.australis.core.time.Timestamps;
-import org.australis.core.schema.AlertTiming;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -17,7 +15,9 @@ import org.australis.client.lifecycle.AlertRow;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
@@ -91,7 +91,8 @@ public final class EventJsonWriter {
             generator.writeStringField("query", query.name());
             generator.writeStringField("id", row.formatId());
             if (!query.keyTolerances().isEmpty()) {
-                generator.writeStringField("row_id", computeRowIds(query, row.toBatch()).getFirst());
+                generator.writeStringField(
+                        "row_id", computeRowIds(query, row.toBatch()).getFirst());
             }
             JsonFields.writeTimestamp(generator, "time", row.getTime());
             generator.writeBooleanField("stable", change.stable());

@@ -1,6 +1,5 @@
 package org.australis.client.lifecycle;
 
-import org.australis.core.schema.AlertTiming;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.DividedBatchCodec;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -226,7 +226,9 @@ public final class AlertLifecycle {
 
     /** Returns the latest frontier whose closed ids cannot recur at or after {@link #stableFrontier}. */
     private long computeExpiredFrontier() {
-        return idRetentionNanos == EVICTION_BY_COUNT ? Timestamps.END : Timestamps.subtract(stableFrontier, idRetentionNanos);
+        return idRetentionNanos == EVICTION_BY_COUNT
+                ? Timestamps.END
+                : Timestamps.subtract(stableFrontier, idRetentionNanos);
     }
 
     private void expireAlerts(long withdrawalDelayNanos) {

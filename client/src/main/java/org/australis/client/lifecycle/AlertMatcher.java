@@ -125,8 +125,8 @@ final class AlertMatcher {
             List<BigDecimal> point = readPoint(row, tolerance.columns());
             if (point == null) {
                 // NULL, NaN and the infinities match only the same values.
-                exactHash =
-                        RowHash.mix(exactHash + points.size() + RowHash.hashKeys(row.toBatch(), tolerance.columns())[0]);
+                exactHash = RowHash.mix(
+                        exactHash + points.size() + RowHash.hashKeys(row.toBatch(), tolerance.columns())[0]);
                 point = Collections.nCopies(tolerance.columns().size(), BigDecimal.ZERO);
             }
             points.add(point);

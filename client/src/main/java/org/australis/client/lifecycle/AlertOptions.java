@@ -1,7 +1,7 @@
 package org.australis.client.lifecycle;
 
-import org.australis.core.schema.AlertTiming;
 import java.nio.file.Path;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 

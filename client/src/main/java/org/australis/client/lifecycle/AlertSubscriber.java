@@ -1,6 +1,5 @@
 package org.australis.client.lifecycle;
 
-import org.australis.core.schema.AlertTiming;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QuerySubscription;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.AlertTiming;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,9 @@ public final class AlertSubscriber implements AutoCloseable {
             } else if (event != null) {
                 boolean isLast = event instanceof QueryEvent.Stable stable && stable.to() == options.until();
                 store.bindQuery(subscriber.getQuery());
-                AlertTiming timing = subscriber.getAlertTiming().withOverrides(options.withdrawalDelayNanos(), options.idRetentionNanos());
+                AlertTiming timing = subscriber
+                        .getAlertTiming()
+                        .withOverrides(options.withdrawalDelayNanos(), options.idRetentionNanos());
                 store.setIdRetention(timing.idRetentionNanos());
                 store.applyEvent(event, isLast ? 0 : timing.withdrawalDelayNanos());
                 changes = store.listPendingChanges();

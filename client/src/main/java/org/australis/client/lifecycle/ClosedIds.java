@@ -38,7 +38,8 @@ final class ClosedIds {
         for (Long2ObjectMap.Entry<Closure> entry : closures.long2ObjectEntrySet()) {
             Closure closure = entry.getValue();
             writer.writeLong(entry.getLongKey());
-            writer.writeByte((closure.isConfirmed() ? CONFIRMED_FLAG : 0) | (closure.frontier() != frontier ? FRONTIER_FLAG : 0));
+            writer.writeByte((closure.isConfirmed() ? CONFIRMED_FLAG : 0)
+                    | (closure.frontier() != frontier ? FRONTIER_FLAG : 0));
             if (closure.frontier() != frontier) {
                 frontier = closure.frontier();
                 writer.writeLong(frontier);
@@ -54,7 +55,8 @@ final class ClosedIds {
 
     /** Forgets the surplus ids that were closed at or before {@code frontier}. */
     void expireIds(long frontier) {
-        while (closures.size() > MIN_RETAINED_COUNT && closures.get(closures.firstLongKey()).frontier() <= frontier) {
+        while (closures.size() > MIN_RETAINED_COUNT
+                && closures.get(closures.firstLongKey()).frontier() <= frontier) {
             closures.removeFirst();
         }
     }

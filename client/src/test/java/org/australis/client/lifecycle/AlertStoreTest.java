@@ -1,7 +1,5 @@
 package org.australis.client.lifecycle;
 
-import org.australis.client.json.EventJsonWriter;
-import org.australis.core.schema.AlertTiming;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,11 +14,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.australis.client.json.EventJsonWriter;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.DividedBatchCodec;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.KeyTolerance;
@@ -36,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertStoreTest {
     private static final Schema SCHEMA = Schema.of(new Field("name", DataType.VARCHAR), new Field("snr", DataType.INT));
@@ -227,7 +226,12 @@ class AlertStoreTest {
         AlertLifecycle lifecycle = new AlertLifecycle(describeQuery(1), 0);
 
         assertThat(Stream.of("tentative 0 10 a@1=5", "stable 0 60", "stable 60 70 a@61=5")
-                        .flatMap(event -> lifecycle.applyEvent(parseEvent(event), describeQuery(1).alertTiming().withdrawalDelayNanos()).stream()))
+                        .flatMap(
+                                event -> lifecycle
+                                        .applyEvent(
+                                                parseEvent(event),
+                                                describeQuery(1).alertTiming().withdrawalDelayNanos())
+                                        .stream()))
                 .map(AlertChange::type)
                 .containsExactly(AlertChange.Type.NEW, AlertChange.Type.CONFIRMED);
     }
@@ -245,14 +249,17 @@ class AlertStoreTest {
                 0,
                 List.of(),
                 1,
-                List.of(new KeyTolerance(List.of(1), BigDecimal.TEN)), AlertTiming.UNBOUNDED);
+                List.of(new KeyTolerance(List.of(1), BigDecimal.TEN)),
+                AlertTiming.UNBOUNDED);
         AlertLifecycle liveLifecycle = new AlertLifecycle(query, 0);
         liveLifecycle.applyEvent(parseEvent("tentative 0 10 a@1=5"), 0);
         QueryEvent stable = parseEvent("stable 0 10 a@1=6");
 
-        String recordId = EventJsonWriter.computeRowIds(query, ((QueryEvent.Stable) stable).rows()).getFirst();
+        String recordId = EventJsonWriter.computeRowIds(query, ((QueryEvent.Stable) stable).rows())
+                .getFirst();
         assertThat(List.of(liveLifecycle, new AlertLifecycle(query, 0)))
-                .map(lifecycle -> EventJsonWriter.formatChange(query, lifecycle.applyEvent(stable, 0).getLast()))
+                .map(lifecycle -> EventJsonWriter.formatChange(
+                        query, lifecycle.applyEvent(stable, 0).getLast()))
                 .allSatisfy(json -> assertThat(json).contains("\"row_id\":\"" + recordId + "\""));
     }
 

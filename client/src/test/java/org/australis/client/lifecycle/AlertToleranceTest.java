@@ -1,8 +1,7 @@
 package org.australis.client.lifecycle;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.australis.core.schema.AlertTiming;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -22,6 +21,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.RowHash;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.KeyTolerance;
@@ -61,7 +61,8 @@ class AlertToleranceTest {
             List.of(
                     new KeyTolerance(List.of(1), BigDecimal.valueOf(100 * MILLISECOND)),
                     new KeyTolerance(List.of(2), BigDecimal.valueOf(5)),
-                    new KeyTolerance(List.of(3, 4), BigDecimal.ONE)), new AlertTiming(100 * MILLISECOND, 100 * MILLISECOND));
+                    new KeyTolerance(List.of(3, 4), BigDecimal.ONE)),
+            new AlertTiming(100 * MILLISECOND, 100 * MILLISECOND));
 
     record CaseFile(String description, Map<String, Case> cases) {}
 
@@ -127,7 +128,8 @@ class AlertToleranceTest {
         Batch firstBurst = createBursts(1, 20);
         firstBurst.times()[0] = frontier;
 
-        assertThat(copyThroughSnapshot(lifecycle).applyEvent(new QueryEvent.Stable(frontier, frontier + 1, firstBurst), 0))
+        assertThat(copyThroughSnapshot(lifecycle)
+                        .applyEvent(new QueryEvent.Stable(frontier, frontier + 1, firstBurst), 0))
                 .map(AlertChange::type)
                 .containsExactly(AlertChange.Type.CONFIRMED);
     }

@@ -1,6 +1,5 @@
 package org.australis.connectors.input;
 
-import org.australis.core.schema.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -28,6 +27,7 @@ import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
 import org.australis.core.value.Values;
 import org.jspecify.annotations.Nullable;
 

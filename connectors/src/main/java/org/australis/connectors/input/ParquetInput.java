@@ -1,7 +1,5 @@
 package org.australis.connectors.input;
 
-import org.australis.core.schema.Field;
-import org.australis.core.schema.DataType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +24,8 @@ import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
 import org.australis.core.value.Values;
 import org.australis.core.wire.Json;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +159,8 @@ final class ParquetInput {
     private @Nullable DataType findColumnType(String field) {
         FieldNames fields = new FieldNames(names);
         return context.rules().table().schema().fields().stream()
-                .filter(column -> !context.rules().layout().isAssigned(column.name()) && fields.findIndex(column.name()) == names.indexOf(field))
+                .filter(column -> !context.rules().layout().isAssigned(column.name())
+                        && fields.findIndex(column.name()) == names.indexOf(field))
                 .map(Field::type)
                 .findFirst()
                 .orElse(null);

@@ -1,6 +1,5 @@
 package org.australis.connectors.kafka;
 
-import org.australis.core.schema.AlertTiming;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -15,6 +14,7 @@ import org.australis.client.lifecycle.AlertLifecycle;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.DividedBatchCodec;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;

@@ -1,8 +1,8 @@
 package org.australis.connectors.kafka;
 
-import org.australis.core.schema.AlertTiming;
 import java.util.List;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.schema.AlertTiming;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 
 /** Turns the events of a subscription into Kafka records. Its state is stored in the transaction of those records. */

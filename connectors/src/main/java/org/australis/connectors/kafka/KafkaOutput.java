@@ -17,7 +17,7 @@ public record KafkaOutput(
         long from,
         boolean publishesChanges,
         @Nullable Long withdrawalDelayNanos,
- @Nullable Long idRetentionNanos,
+        @Nullable Long idRetentionNanos,
         String topic,
         String stateTopic,
         String transactionalId) {}

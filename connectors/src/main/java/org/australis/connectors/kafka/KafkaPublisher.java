@@ -164,7 +164,9 @@ public final class KafkaPublisher {
         do {
             QueryEvent event = subscriber.next();
             if (!(event instanceof QueryEvent.Status)) {
-                encoder.setAlertTiming(subscriber.getAlertTiming().withOverrides(output.withdrawalDelayNanos(), output.idRetentionNanos()));
+                encoder.setAlertTiming(subscriber
+                        .getAlertTiming()
+                        .withOverrides(output.withdrawalDelayNanos(), output.idRetentionNanos()));
                 records.addAll(encoder.encodeEvent(subscriber.getQuery(), event));
             }
         } while (subscriber.hasQueuedEvent() && System.nanoTime() - startNanos < MAX_TRANSACTION_NANOS);

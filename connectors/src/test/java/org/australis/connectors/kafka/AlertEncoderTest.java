@@ -1,7 +1,5 @@
 package org.australis.connectors.kafka;
 
-import org.australis.core.time.Timestamps;
-import org.australis.core.schema.AlertTiming;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,9 +9,11 @@ import java.util.stream.IntStream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.junit.jupiter.api.Test;

@@ -73,7 +73,9 @@ final class ValueConverter {
             }
         }
         // The shortest digits of a large REAL can be those of another integer.
-        BigDecimal decimal = value instanceof Float number && Float.isFinite(number) ? new BigDecimal(number) : readDecimal(type, value);
+        BigDecimal decimal = value instanceof Float number && Float.isFinite(number)
+                ? new BigDecimal(number)
+                : readDecimal(type, value);
         if (decimal.compareTo(BigDecimal.valueOf(minimum)) < 0 || decimal.compareTo(BigDecimal.valueOf(maximum)) > 0) {
             throw createError(value, "is out of range for " + type + " (" + minimum + " to " + maximum + ")");
         }

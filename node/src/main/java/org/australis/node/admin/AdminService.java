@@ -1,7 +1,5 @@
 package org.australis.node.admin;
 
-import org.australis.sql.time.AlertTimingAnalysis;
-import org.australis.core.schema.AlertTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +19,7 @@ import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Monotonicity;
 import org.australis.ingest.StreamAdministration;
@@ -38,6 +37,7 @@ import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.Role;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
+import org.australis.sql.time.AlertTimingAnalysis;
 import org.australis.transport.Endpoint;
 import org.australis.transport.MemoryBudget;
 import org.australis.transport.rpc.Caller;
@@ -248,7 +248,10 @@ public final class AdminService {
     }
 
     private record StoredVersions(
-            List<QueryEntry> entries, QueryIdentityEntry identity, List<AdminMethods.FailedSpan> failedSpans, AlertTiming alertTiming) {}
+            List<QueryEntry> entries,
+            QueryIdentityEntry identity,
+            List<AdminMethods.FailedSpan> failedSpans,
+            AlertTiming alertTiming) {}
 
     private CompletableFuture<StoredVersions> readVersions(NameRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
@@ -281,6 +284,7 @@ public final class AdminService {
                 query.stages().size() - 1,
                 query.listOutputNodes(),
                 versions.identity().firstId(),
-                versions.identity().keyTolerances(), versions.alertTiming());
+                versions.identity().keyTolerances(),
+                versions.alertTiming());
     }
 }

@@ -1,17 +1,18 @@
 package org.australis.protocol.admin;
 
-import org.australis.core.schema.AlertTiming;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.LongText;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.security.Permission;
 
@@ -129,7 +130,7 @@ public final class AdminMethods {
      *
      * @param tokenHash of the client for which a node sends the request, or empty. It is ignored if a client sends it.
      */
-    public record SqlRequest(long requestId, String sql, String tokenHash) {}
+    public record SqlRequest(long requestId, @LongText String sql, String tokenHash) {}
 
     /** Names an earlier {@link SqlRequest} to the same node. */
     public record OutcomeRequest(long requestId) {}
@@ -240,7 +241,8 @@ public final class AdminMethods {
                     outputStage,
                     outputNodes,
                     id,
-                    List.of(), AlertTiming.UNBOUNDED);
+                    List.of(),
+                    AlertTiming.UNBOUNDED);
         }
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.server.api;
 
-import org.australis.core.schema.AlertTiming;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import org.australis.client.json.EventJsonWriter;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.wire.Json;
 import org.australis.server.http.HttpExchange;
 import org.australis.server.http.HttpResponses;
@@ -59,7 +59,13 @@ final class EventStreamHandler {
             try (body;
                     JsonGenerator generator =
                             Json.MAPPER.createGenerator(new BufferedOutputStream(body, CHUNK_BYTES))) {
-                writeEvents(subscriber, cursor.until(), generator, body, isSse, exchange.getParameters().containsKey("alert_timing"));
+                writeEvents(
+                        subscriber,
+                        cursor.until(),
+                        generator,
+                        body,
+                        isSse,
+                        exchange.getParameters().containsKey("alert_timing"));
                 discardEvents(subscriber);
             }
         } catch (IOException exception) {
@@ -78,7 +84,12 @@ final class EventStreamHandler {
 
     @SuppressWarnings("UnusedVariable") // Assigning null to event frees its rows during the wait for the client.
     private static void writeEvents(
-            Subscriber subscriber, long until, JsonGenerator generator, SpoolingStream body, boolean isSse, boolean includesAlertTiming)
+            Subscriber subscriber,
+            long until,
+            JsonGenerator generator,
+            SpoolingStream body,
+            boolean isSse,
+            boolean includesAlertTiming)
             throws IOException {
         EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
         String prefix = isSse ? "data: " : "";
@@ -87,7 +98,9 @@ final class EventStreamHandler {
         try {
             while (subscriber.hasNext()) {
                 QueryEvent event = subscriber.next();
-                if (includesAlertTiming && event instanceof QueryEvent.Stable && !subscriber.getAlertTiming().equals(writtenTiming)) {
+                if (includesAlertTiming
+                        && event instanceof QueryEvent.Stable
+                        && !subscriber.getAlertTiming().equals(writtenTiming)) {
                     writtenTiming = subscriber.getAlertTiming();
                     generator.writeRaw(prefix);
                     writer.writeAlertTiming(writtenTiming);

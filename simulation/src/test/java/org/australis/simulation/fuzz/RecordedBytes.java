@@ -1,6 +1,5 @@
 package org.australis.simulation.fuzz;
 
-import org.australis.core.schema.AlertTiming;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.math.BigDecimal;
@@ -21,6 +20,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.io.Storage;
+import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.KeyTolerance;
@@ -121,7 +121,9 @@ final class RecordedBytes {
         Schema schema = Schema.of(new Field("dm", DataType.BIGINT));
         List<KeyTolerance> tolerances = List.of(new KeyTolerance(List.of(0), BigDecimal.ONE));
         AlertLifecycle lifecycle = new AlertLifecycle(
-                new QueryDescription(1, "q", schema, List.of(0), 0, 1, false, 0, List.of(), 1, tolerances, AlertTiming.UNBOUNDED), 0);
+                new QueryDescription(
+                        1, "q", schema, List.of(0), 0, 1, false, 0, List.of(), 1, tolerances, AlertTiming.UNBOUNDED),
+                0);
         Batch rows = new Batch(1, new long[] {5}, new Column[] {new Column.Longs(new long[] {300}, null)});
         lifecycle.applyEvent(new QueryEvent.Stable(0, 10, rows), 0);
         WireWriter writer = new WireWriter();

@@ -29,22 +29,27 @@ public final class AlertTimingAnalysis {
             List<Integer> keyColumns,
             List<KeyTolerance> tolerances,
             Function<String, TableDefinition> tablesByName) {
-        List<StepOutput> outputs = Lists.map(plans, plan -> analyzeStep(plan, plan.stages().getLast(), tablesByName));
+        List<StepOutput> outputs =
+                Lists.map(plans, plan -> analyzeStep(plan, plan.stages().getLast(), tablesByName));
         long idRetention = keyColumns.stream()
-                .filter(column -> outputs.stream().allMatch(output -> output.times().isBounded(column)))
-                .mapToLong(column -> Timestamps.add(computeOffsetRange(outputs, column), findTolerance(tolerances, column)))
+                .filter(column ->
+                        outputs.stream().allMatch(output -> output.times().isBounded(column)))
+                .mapToLong(column ->
+                        Timestamps.add(computeOffsetRange(outputs, column), findTolerance(tolerances, column)))
                 .reduce(Timestamps.END, Math::min);
         long maxDelay = outputs.stream().mapToLong(StepOutput::maxDelay).reduce(0, Math::max);
         return new AlertTiming(idRetention != Timestamps.END ? idRetention : maxDelay, idRetention);
     }
 
-    private static StepOutput analyzeStep(QueryPlan plan, QueryPlan.Step step, Function<String, TableDefinition> tablesByName) {
+    private static StepOutput analyzeStep(
+            QueryPlan plan, QueryPlan.Step step, Function<String, TableDefinition> tablesByName) {
         List<StepOutput> inputs = switch (step) {
             case QueryPlan.Scan scan -> List.of(new StepOutput(RowTimes.forTable(tablesByName.apply(scan.table())), 0));
             case QueryPlan.Stage stage ->
                 Lists.map(
                         stage.inputs(),
-                        input -> analyzeStep(plan, (input.scan() ? plan.scans() : plan.stages()).get(input.index()), tablesByName));
+                        input -> analyzeStep(
+                                plan, (input.scan() ? plan.scans() : plan.stages()).get(input.index()), tablesByName));
         };
         TimeAnalysis analysis = new TimeAnalysis(port -> inputs.get(port).times());
         return new StepOutput(analysis.getTimes(step.root()), computeMaxDelay(step.root(), analysis, inputs));
@@ -61,14 +66,23 @@ public final class AlertTimingAnalysis {
     }
 
     private static long computeOffsetRange(List<StepOutput> outputs, int column) {
-        return outputs.stream().mapToLong(output -> output.times().getMaxOffset(column)).max().orElseThrow()
-                - outputs.stream().mapToLong(output -> output.times().getMinOffset(column)).min().orElseThrow();
+        return outputs.stream()
+                        .mapToLong(output -> output.times().getMaxOffset(column))
+                        .max()
+                        .orElseThrow()
+                - outputs.stream()
+                        .mapToLong(output -> output.times().getMinOffset(column))
+                        .min()
+                        .orElseThrow();
     }
 
     private static long findTolerance(List<KeyTolerance> tolerances, int column) {
         return tolerances.stream()
                 .filter(tolerance -> tolerance.columns().contains(column))
-                .mapToLong(tolerance -> tolerance.limit().min(BigDecimal.valueOf(Timestamps.END)).longValue())
+                .mapToLong(tolerance -> tolerance
+                        .limit()
+                        .min(BigDecimal.valueOf(Timestamps.END))
+                        .longValue())
                 .reduce(0, Math::max);
     }
 }

@@ -1,9 +1,5 @@
 package org.australis.sql.time;
 
-import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
-import org.australis.engine.plan.PartialAggregateLayout.StateKind;
-import org.australis.engine.plan.PartialAggregateLayout.State;
-import org.australis.engine.plan.PartialAggregateLayout;
 import static org.australis.sql.time.RowTimes.UNTRACKED;
 
 import java.util.ArrayList;
@@ -15,7 +11,11 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PartialAggregateLayout;
+import org.australis.engine.plan.PartialAggregateLayout.State;
+import org.australis.engine.plan.PartialAggregateLayout.StateKind;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
 import org.australis.engine.plan.TimeColumn;
 import org.australis.sql.logical.Lists;
 
@@ -63,10 +63,19 @@ public final class TimeAnalysis {
             case PlanNode.SessionAssign session -> assignSessions(session);
             case PlanNode.WindowAggregate aggregate -> aggregateWindows(aggregate);
             case PlanNode.GroupAggregate aggregate ->
-                groupRows(getTimes(aggregate.input()), aggregate.time(), aggregate.keys(), listExtremeArguments(aggregate.calls()), 0);
+                groupRows(
+                        getTimes(aggregate.input()),
+                        aggregate.time(),
+                        aggregate.keys(),
+                        listExtremeArguments(aggregate.calls()),
+                        0);
             case PlanNode.Over over ->
                 groupRows(
-                        getTimes(over.input()), over.time(), listColumns(over.input()), listExtremeArguments(over.calls()), over.preceding());
+                        getTimes(over.input()),
+                        over.time(),
+                        listColumns(over.input()),
+                        listExtremeArguments(over.calls()),
+                        over.preceding());
             case PlanNode.ClusterAssign cluster -> assignClusters(cluster);
             case PlanNode.TopN topN -> delayRows(topN, topN.time());
             case PlanNode.Throttle throttle -> delayRows(throttle, throttle.time());
@@ -91,17 +100,26 @@ public final class TimeAnalysis {
                     assignWindows(input, aggregate.timeColumn(), pane, pane, false),
                     end,
                     Lists.concatenate(List.of(start), aggregate.keys()),
-                    Lists.map(statesByColumn, state -> state.kind() == StateKind.MIN || state.kind() == StateKind.MAX ? state.argument() : UNTRACKED),
+                    Lists.map(
+                            statesByColumn,
+                            state -> state.kind() == StateKind.MIN || state.kind() == StateKind.MAX
+                                    ? state.argument()
+                                    : UNTRACKED),
                     0);
         }
         int firstStateColumn = 1 + aggregate.keys().size();
         List<Integer> extremeArguments = aggregate.phase() == Phase.SINGLE
                 ? listExtremeArguments(aggregate.calls())
-                : Lists.map(aggregate.calls(), call -> isExtreme(call)
-                        ? firstStateColumn + statesByColumn.indexOf(PartialAggregateLayout.listCallStates(call).getFirst())
-                        : UNTRACKED);
+                : Lists.map(
+                        aggregate.calls(),
+                        call -> isExtreme(call)
+                                ? firstStateColumn
+                                        + statesByColumn.indexOf(PartialAggregateLayout.listCallStates(call)
+                                                .getFirst())
+                                : UNTRACKED);
         return groupRows(
-                assignWindows(input, aggregate.timeColumn(), aggregate.slide(), aggregate.size(), aggregate.cumulative()),
+                assignWindows(
+                        input, aggregate.timeColumn(), aggregate.slide(), aggregate.size(), aggregate.cumulative()),
                 end,
                 Lists.concatenate(List.of(start, start + 1), aggregate.keys()),
                 extremeArguments,
@@ -258,7 +276,8 @@ public final class TimeAnalysis {
     /** Returns how much later than an input row an output row that contains or aggregates it can be, or {@code Timestamps.END}. */
     long computeMaxDelay(PlanNode node) {
         return switch (node) {
-            case PlanNode.ClusterAssign cluster -> cluster.maxDuration() + computeOffsetRange(cluster.input(), cluster.time());
+            case PlanNode.ClusterAssign cluster ->
+                cluster.maxDuration() + computeOffsetRange(cluster.input(), cluster.time());
             case PlanNode.Throttle throttle -> computeOffsetRange(throttle.input(), throttle.time());
             case PlanNode.Over over -> computeOffsetRange(over.input(), over.time());
             case PlanNode.OrderedOver over -> computeOffsetRange(over.input(), over.time());
