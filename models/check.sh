@@ -26,6 +26,15 @@ catalog 3 3 1 2 2 1 NO_LOG_FLOOR
 catalog 3 3 1 2 3 1 NO_TERM_FLOOR
 catalog 3 3 1 2 3 1 UNCOMMITTED_BARRIER
 catalog 3 3 1 2 2 0 READ_WITHOUT_MAJORITY
+input 1 1 2 2 none
+input 1 1 2 1 VOUCH_BY_OTHER_MEMBER
+input 1 1 2 1 VOUCH_IN_NEXT_SESSION
+input 1 1 2 1 VOUCH_FOR_FETCH
+input 1 1 2 1 KEEP_SESSION_AT_DISCARD
+input 1 1 2 1 CONFIRM_WITHOUT_PROVENANCE
+input 1 1 2 1 PROGRESS_BEFORE_FENCE
+input 1 1 2 1 SHARE_STABLE_LIMIT
+input 1 1 2 1 IGNORE_UNLOGGED_STREAM
 watermark 3 1 none
 watermark 3 1 CONFIRM_WITHOUT_DIGEST
 watermark 3 1 TRUST_COMPLETE_CONTENT
@@ -36,6 +45,7 @@ watermark 3 1 OWN_OUTPUT_WITHOUT_DIGEST
 watermark 3 1 ADOPT_LANE_BEYOND_WATERMARK
 watermark 3 1 CHECKPOINT_DURING_WARM_UP'
 further_cases='
+input 1 2 2 1 none
 watermark 3 3 none
 watermark 4 0 none
 catalog 5 2 1 2 2 1 none
@@ -62,6 +72,7 @@ check_case() {
     case $model in
         ingest) names='NODE_COUNT SET_SIZE EPOCH_COUNT TERM_COUNT SEGMENT_COUNT FAULT_COUNT' ;;
         catalog) names='VOTER_COUNT CANDIDATE_COUNT FAULTY_COUNT TERM_COUNT ENTRY_COUNT FAULT_COUNT' ;;
+        input) names='SPAN_COUNT ROW_SENDER_COUNT QUEUE_LENGTH FAULT_COUNT' ;;
         watermark) names='SPAN_COUNT FAULT_COUNT' ;;
     esac
     for name in $names; do
