@@ -146,7 +146,7 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
 def _convert_to_dense(sparse: Any) -> Any:
     """Replace `SparseArray.to_dense`, which fails or rounds if integers have a missing fill value."""
     if sparse.sp_values.dtype.kind not in "iu":
-        return np.asarray(sparse)
+        return np.asarray(sparse, sparse.sp_values.dtype if sparse.sp_values.dtype.kind == "f" else None)
     is_fill_missing = pd.isna(sparse.fill_value)
     integers = np.full(len(sparse), 0 if is_fill_missing else sparse.fill_value, sparse.sp_values.dtype)
     mask = np.full(len(sparse), is_fill_missing)
