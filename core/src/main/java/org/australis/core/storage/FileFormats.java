@@ -10,8 +10,8 @@ public final class FileFormats {
 
     public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 5, 3);
 
-    /** In version 2, the record of an entry begins with its log index. */
-    public static final FileFormat INGEST_LOG = new FileFormat("AILG", 2, 1);
+    /** In version 2, the record of an entry begins with its log index, and in version 3 also with the term before it. */
+    public static final FileFormat INGEST_LOG = new FileFormat("AILG", 3, 1);
 
     /** Version 2 ends with the restore time of each stream, if any has one. */
     public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 2, 1);

@@ -1,5 +1,6 @@
 package org.australis.ingest.log;
 
+import org.australis.protocol.source.LogOutline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file of consecutive entries. Its records are a header, the entries and, once it is sealed, an index of the entries,
- * a summary and a fixed-size trailer with the positions of those two. The index is in memory only while it is loaded.
+ * a summary with the {@link ChunkTerms}, and a fixed-size trailer with the positions of those two. The index is in memory only while it is loaded.
  */
 public final class Chunk {
     private static final Logger LOG = LoggerFactory.getLogger(Chunk.class);
@@ -35,6 +36,8 @@ public final class Chunk {
     private final String path;
     private final long firstIndex;
     private final long priorRowsEnd;
+private final int version;
+private ChunkTerms terms = ChunkTerms.createEmpty(ChunkTerms.UNKNOWN_ID);
     private List<LogEntry> entries = new ArrayList<>();
     private LongArrayList positions = new LongArrayList();
     private @Nullable RecordFile file;
@@ -54,7 +57,8 @@ public final class Chunk {
     /** The streams with rows. It is set by a lookup in the sealed chunk, and kept when the chunk is unloaded. */
     private @Nullable BitSet sealedStreams;
 
-    private Chunk(Storage storage, String path, long firstIndex, long priorRowsEnd) {
+    private Chunk(Storage storage, String path, int version, long firstIndex, long priorRowsEnd) {
+this.version = version;
         this.storage = storage;
         this.path = path;
         this.firstIndex = firstIndex;
@@ -66,10 +70,16 @@ public final class Chunk {
      * Creates an empty chunk, replacing any file at {@code path}.
      *
      * @param priorRowsEnd a time after every row of the entries before {@code firstIndex}
+     * @param outline of the log that the chunk belongs to, at least up to the entry before {@code firstIndex}
      */
-    public static Chunk create(Storage storage, String path, long firstIndex, long priorRowsEnd) {
+    public static Chunk create(Storage storage, String path, long firstIndex, long priorRowsEnd, LogOutline outline) {
+        return create(storage, path, firstIndex, priorRowsEnd, ChunkTerms.computeId(outline, firstIndex - 1));
+    }
+
+    static Chunk create(Storage storage, String path, long firstIndex, long priorRowsEnd, long priorTermId) {
         storage.delete(path);
-        Chunk chunk = new Chunk(storage, path, firstIndex, priorRowsEnd);
+        Chunk chunk = new Chunk(storage, path, FORMAT.version(), firstIndex, priorRowsEnd);
+chunk.terms = ChunkTerms.createEmpty(priorTermId);
         chunk.file = RecordFile.open(storage, path, FORMAT);
         try {
             chunk.file.append(encodeHeader(firstIndex, priorRowsEnd));
@@ -90,7 +100,7 @@ public final class Chunk {
         RecordFile file = RecordFile.open(storage, path, FORMAT);
         try {
             WireReader header = new WireReader(file.read(file.getFirstPosition()));
-            Chunk chunk = new Chunk(storage, path, header.readVarLong(), header.readLong());
+            Chunk chunk = new Chunk(storage, path, file.getVersion(), header.readVarLong(), header.readLong());
             boolean isSynced = !file.hasSyncMarker() || file.getSyncedSize() == file.size();
             if (isSynced && chunk.readSummary(file) && chunk.getEndIndex() <= scanIndex) {
                 file.close();
@@ -143,7 +153,21 @@ public final class Chunk {
         return priorRowsEnd;
     }
 
-    /** Returns a time after every row of this chunk and of all earlier entries. */
+    int getVersion() {
+return version;
+}
+
+ChunkTerms getTerms() {
+return terms;
+}
+
+/** Derives the terms from the entries, given the term before the first one. */
+void deriveTerms(long priorTermId) {
+terms = ChunkTerms.createEmpty(priorTermId);
+getEntries().forEach(entry -> terms = terms.appendEntry(entry));
+}
+
+/** Returns a time after every row of this chunk and of all earlier entries. */
     long computeRowsEnd() {
         return Math.max(priorRowsEnd, computeSummary().getRowsEnd());
     }
@@ -173,19 +197,17 @@ public final class Chunk {
         return file != null;
     }
 
-    /** Returns whether entries should go to a new chunk: this one is large, or its records have no {@link EntryHeader}. */
+    /** Returns whether entries should go to a new chunk: this one is large, or has an earlier format version. */
     boolean isFull(long maxBytes) {
         long headerBytes = (long) entries.size() * EntryHeader.BYTES;
-        return !entries.isEmpty() && (getByteCount() - headerBytes >= maxBytes || !hasEntryHeaders());
+        return !entries.isEmpty() && (getByteCount() - headerBytes >= maxBytes || version < FORMAT.version());
     }
 
     boolean isFromFirstRelease() {
         return !load().hasSyncMarker();
     }
 
-    private boolean hasEntryHeaders() {
-        return load().getVersion() >= EntryHeader.FIRST_VERSION;
-    }
+    
 
     private long getByteCount() {
         return load().size();
@@ -248,11 +270,10 @@ public final class Chunk {
     }
 
     public void append(EncodedEntry entry) {
-        byte[] payload = hasEntryHeaders()
-                ? new EntryHeader(getEndIndex(), appendedRowsEnd).encodePayload(entry.bytes())
-                : entry.bytes();
+        byte[] payload = new EntryHeader(getEndIndex(), appendedRowsEnd, terms.lastId()).encodePayload(version, entry.bytes());
         positions.add(load().append(payload));
         entries.add(entry.entry());
+terms = terms.appendEntry(entry.entry());
         if (entry.entry() instanceof LogEntry.Segment segment) {
             appendedRowsEnd = Math.max(appendedRowsEnd, segment.rowsEnd());
         }
@@ -272,6 +293,7 @@ public final class Chunk {
         try {
             writer.clear();
             newSummary.write(writer);
+terms.write(writer);
             long summaryPosition = target.append(writer.array(), writer.size());
             writer.clear();
             writer.writeByte(INDEX_TAG);
@@ -301,7 +323,8 @@ public final class Chunk {
         sealedStreams = null;
         summary = null;
         appendedRowsEnd = computeRowsEnd();
-        resetScrub();
+deriveTerms(terms.priorId());
+resetScrub();
     }
 
     public void sync(Runnable callback) {
@@ -436,11 +459,26 @@ public final class Chunk {
         }
         indexPosition = trailer.readLong();
         byte[] payload = source.tryRead(trailer.readLong());
-        summary = payload == null ? null : ChunkSummary.read(new WireReader(payload));
-        return summary != null;
+        if (payload == null) {
+return false;
+}
+WireReader reader = new WireReader(payload);
+summary = ChunkSummary.read(reader);
+terms = ChunkTerms.read(reader);
+return true;
     }
 
-    private void scanEntries(RecordFile source) {
+    /** A backup that reads the file during a truncation gets valid records of two different logs. */
+private void verifyHeader(EntryHeader header) {
+if (entries.isEmpty()) {
+terms = ChunkTerms.createEmpty(header.priorTermId());
+}
+if (header.index() != getEndIndex() || ChunkTerms.areDifferent(header.priorTermId(), terms.lastId())) {
+throw AustralisException.corrupt(path + " has a record of another log in place of entry " + getEndIndex());
+}
+}
+
+private void scanEntries(RecordFile source) {
         indexPosition = 0;
         summary = null;
         source.recover((position, payload) -> {
@@ -450,7 +488,11 @@ public final class Chunk {
             if (Byte.toUnsignedInt(payload[0]) == INDEX_TAG) {
                 indexPosition = position;
             } else {
-                entries.add(LogEntry.read(new WireReader(EntryHeader.removeHeader(payload))));
+                if (EntryHeader.isPresent(payload)) {
+verifyHeader(EntryHeader.read(new WireReader(payload)));
+}
+entries.add(LogEntry.read(new WireReader(EntryHeader.removeHeader(payload))));
+terms = terms.appendEntry(entries.getLast());
                 positions.add(position);
             }
         });

@@ -1,5 +1,6 @@
 package org.australis.ingest.log;
 
+import org.australis.protocol.source.LogOutline;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,15 +39,16 @@ final class ChunkDirectory {
 
     /**
      * Opens the chunks in the order of their indexes, and verifies the last one and those beyond the checkpoint.
+     * Entries that differ from the log of {@code checkpoint} are taken out of use.
      *
      * @param lastSyncedStart no chunk that begins after this index has an acknowledged entry; 0 if that is unknown
      */
-    List<Chunk> openChunks(
-            long checkpointIndex,
+    List<Chunk> openChunks(LogOutline checkpoint,
             long checkpointRowsEnd,
             Predicate<LogEntry.Segment> isInCheckpoint,
             long lastSyncedStart) {
-        List<Long> starts = new ArrayList<>();
+        long checkpointIndex = checkpoint.lastIndex();
+List<Long> starts = new ArrayList<>();
         for (String name : storage.list(path)) {
             if (name.endsWith(TEMPORARY_SUFFIX)) {
                 storage.delete(path + "/" + name);
@@ -61,7 +63,7 @@ final class ChunkDirectory {
                 String chunkPath = getChunkPath(firstIndex);
                 boolean isLast = index == starts.size() - 1;
                 try {
-                    chunks.add(Chunk.open(storage, chunkPath, isLast ? 0 : checkpointIndex + 1));
+                    chunks.addAll(removeDivergentEntries(Chunk.open(storage, chunkPath, isLast ? 0 : checkpointIndex + 1), checkpoint));
                 } catch (AustralisException exception) {
                     if (exception.code() != AustralisException.Code.CORRUPT) {
                         throw exception;
@@ -84,11 +86,12 @@ final class ChunkDirectory {
                         // Entries after the checkpoint may be lost without leaving a gap.
                         UnrepairedFiles.addFile(storage, chunkPath, exception);
                     }
-                    chunks.addAll(adoptRuns(runs));
+                    adoptRuns(runs).forEach(run -> chunks.addAll(removeDivergentEntries(run, checkpoint)));
                 }
             }
-            removeOverlaps(chunks);
-        } catch (AustralisException | UncheckedIOException exception) {
+            
+removeOverlaps(chunks);
+} catch (AustralisException | UncheckedIOException exception) {
             chunks.forEach(Chunk::unload);
             throw exception;
         }
@@ -96,6 +99,56 @@ final class ChunkDirectory {
     }
 
     /**
+ * Returns the part of {@code chunk} that agrees with {@code checkpoint}. A backup may have copied the chunk before its
+ * uncommitted entries were truncated, and the checkpoint after that.
+ */
+private List<Chunk> removeDivergentEntries(Chunk chunk, LogOutline checkpoint) {
+long divergenceIndex = findDivergence(chunk, checkpoint);
+if (divergenceIndex == chunk.getEndIndex()) {
+return List.of(chunk);
+}
+SpanSet divergentIndexes = new SpanSet();
+divergentIndexes.add(divergenceIndex, Long.MAX_VALUE);
+AustralisException cause = AustralisException.corrupt(
+"its entries from index " + divergenceIndex + " on are not those that the checkpoint has committed");
+try {
+return splitChunk(chunk, cause, divergentIndexes);
+} finally {
+chunk.unload();
+}
+}
+
+/** Returns the first index at which {@code chunk} contradicts the terms of {@code checkpoint}, or its end index. */
+private static long findDivergence(Chunk chunk, LogOutline checkpoint) {
+long firstIndex = chunk.getFirstIndex();
+long endIndex = chunk.getEndIndex();
+if (firstIndex > checkpoint.lastIndex() + 1) {
+return endIndex;
+}
+long termId = ChunkTerms.computeId(checkpoint, firstIndex - 1);
+if (ChunkTerms.areDifferent(chunk.getTerms().priorId(), termId)) {
+return firstIndex;
+}
+// A chunk without stored terms is loaded only if a term begins in it.
+long lastId = chunk.getTerms().lastId() == ChunkTerms.UNKNOWN_ID ? termId : chunk.getTerms().lastId();
+boolean wasLoaded = chunk.isLoaded();
+if (!wasLoaded && lastId == ChunkTerms.computeId(checkpoint, endIndex - 1)) {
+return endIndex;
+}
+List<LogEntry> entries = chunk.getEntries();
+if (!wasLoaded) {
+chunk.unload();
+}
+for (long index = firstIndex; index < Math.min(endIndex, checkpoint.lastIndex() + 1); index++) {
+termId = ChunkTerms.computeNextId(termId, entries.get((int) (index - firstIndex)));
+if (termId != ChunkTerms.computeId(checkpoint, index)) {
+return index;
+}
+}
+return endIndex;
+}
+
+/**
      * Replaces each chunk that overlaps later ones by those of its entries that fill their gaps. It is from a backup, or was
      * trimmed before a power loss. It never extends the log, since its last entries may have been truncated since.
      */
@@ -137,14 +190,14 @@ final class ChunkDirectory {
         return adoptRuns(runs);
     }
 
-    /** Takes a chunk out of use whose entries cannot be replayed, because {@code missingIndex} precedes them. */
-    void quarantineChunk(Chunk chunk, long missingIndex) {
+    /** Takes a chunk out of use whose entries cannot be replayed, because the log lacks their predecessor. */
+    void quarantineChunk(Chunk chunk) {
         chunk.unload();
         RecordFile.quarantineFile(
                 storage,
                 chunk.getPath(),
                 AustralisException.corrupt(
-                        "the earlier entry " + missingIndex + " is missing, and no checkpoint covers it"),
+                        "the entry before index " + chunk.getFirstIndex() + " is missing or has another term, and no checkpoint covers it"),
                 syncTracker.get());
     }
 

@@ -31,6 +31,9 @@ final class ChunkSalvage {
     /** A time after every row before {@link #nextIndex}. */
     private long rowsEnd;
 
+/** The term of the entry before {@link #nextIndex}. */
+private long termId = ChunkTerms.UNKNOWN_ID;
+
     /**
      * Prepares the copying.
      *
@@ -92,14 +95,15 @@ final class ChunkSalvage {
 
     private void copyByIndex(SequencedMap<Long, LogEntry> index) {
         for (Map.Entry<Long, LogEntry> entry : index.entrySet()) {
-            if (!(entry.getValue() instanceof LogEntry.Segment segment) || segment.rowCount() == 0) {
-                // The index has all of an entry without rows.
-                appendEntry(EncodedEntry.encode(entry.getValue()));
-                continue;
-            }
             byte[] payload = tryRead(entry.getKey());
             if (payload != null) {
-                appendEntry(new EncodedEntry(segment, EntryHeader.removeHeader(payload)));
+                if (!tryAdoptHeader(payload)) {
+                    return;
+                }
+                appendEntry(EncodedEntry.decode(EntryHeader.removeHeader(payload)));
+            } else if (!(entry.getValue() instanceof LogEntry.Segment segment) || segment.rowCount() == 0) {
+                // The index has all of an entry without rows.
+                appendEntry(EncodedEntry.encode(entry.getValue()));
             } else if (!trySkipEntry(segment.rowsEnd())) {
                 return;
             }
@@ -111,12 +115,13 @@ final class ChunkSalvage {
             byte[] payload = tryRead(position);
             if (payload == null) {
                 position = skipDamage(position, maxRowsEnd);
+termId = ChunkTerms.UNKNOWN_ID;
                 continue;
             }
             if (EntryHeader.isPresent(payload)) {
                 rowsEnd = EntryHeader.read(new WireReader(payload)).priorRowsEnd();
             }
-            if (!Chunk.isEntry(payload) || rowsEnd == Timestamps.END) {
+            if (!Chunk.isEntry(payload) || rowsEnd == Timestamps.END || !tryAdoptHeader(payload)) {
                 return;
             }
             appendEntry(EncodedEntry.decode(EntryHeader.removeHeader(payload)));
@@ -124,7 +129,20 @@ final class ChunkSalvage {
         }
     }
 
-    /** Advances {@link #nextIndex} to the next intact entry. Returns its position, or the file's size if the copying ends. */
+    /** Learns the term from the record of the next entry. Returns false if that record continues another log. */
+private boolean tryAdoptHeader(byte[] payload) {
+if (!EntryHeader.isPresent(payload)) {
+return true;
+}
+EntryHeader header = EntryHeader.read(new WireReader(payload));
+if (termId == ChunkTerms.UNKNOWN_ID && header.priorTermId() != termId) {
+termId = header.priorTermId();
+currentRun = null;
+}
+return header.index() == nextIndex && !ChunkTerms.areDifferent(header.priorTermId(), termId);
+}
+
+/** Advances {@link #nextIndex} to the next intact entry. Returns its position, or the file's size if the copying ends. */
     private long skipDamage(long damagePosition, long maxRowsEnd) {
         long position = damagePosition + source.readRecordSize(damagePosition);
         byte[] payload = source.tryRead(position);
@@ -215,7 +233,7 @@ final class ChunkSalvage {
     private boolean isSummary(byte[] payload) {
         WireReader reader = new WireReader(payload);
         try {
-            return ChunkSummary.read(reader).entryCount() == nextIndex - sourceFirstIndex && reader.remaining() == 0;
+            return ChunkSummary.read(reader).entryCount() == nextIndex - sourceFirstIndex && (reader.remaining() == 0 || reader.remaining() == ChunkTerms.BYTES);
         } catch (AustralisException _) {
             return false;
         }
@@ -231,13 +249,14 @@ final class ChunkSalvage {
             currentRun = null;
         } else {
             if (currentRun == null) {
-                currentRun = Chunk.create(storage, targetPaths.apply(nextIndex), nextIndex, rowsEnd);
-                runs.add(currentRun);
+                currentRun = Chunk.create(storage, targetPaths.apply(nextIndex), nextIndex, rowsEnd, termId);
+runs.add(currentRun);
             }
             currentRun.append(entry);
         }
         nextIndex++;
-        if (entry.entry() instanceof LogEntry.Segment segment) {
+termId = ChunkTerms.computeNextId(termId, entry.entry());
+if (entry.entry() instanceof LogEntry.Segment segment) {
             rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
         }
     }

@@ -1,5 +1,6 @@
 package org.australis.ingest.log;
 
+import org.australis.protocol.source.LogOutline;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -52,17 +53,16 @@ public final class EntryLog {
     /**
      * Opens or creates a log. Call {@link #sync} and wait for it before appending.
      *
-     * @param checkpointIndex the log continues after this index if its files end earlier; entries after a later gap are
-     *     taken out of use
-     * @param checkpointRowsEnd a time after every row up to {@code checkpointIndex}
-     * @param isInCheckpoint whether a stored segment's index is at most {@code checkpointIndex}
+     * @param checkpoint the committed log. This one continues after it if its files end earlier. Entries that differ from
+     *     it, and later ones that do not continue it, are taken out of use.
+     * @param checkpointRowsEnd a time after every row of {@code checkpoint}
+     * @param isInCheckpoint whether a stored segment is part of {@code checkpoint}
      * @param rangeDirectory the directory of the synced range, or null if the log is deleted at each start
      */
     public EntryLog(
             Environment environment,
             String path,
-            long maxChunkBytes,
-            long checkpointIndex,
+            long maxChunkBytes, LogOutline checkpoint,
             long checkpointRowsEnd,
             Predicate<LogEntry.Segment> isInCheckpoint,
             @Nullable String rangeDirectory) {
@@ -74,17 +74,23 @@ public final class EntryLog {
         SyncedRange storedRange = rangeDirectory == null ? null : new SyncedRange(storage, rangeDirectory);
         long lastSyncedStart = storedRange == null ? 0 : storedRange.getLast();
         List<Chunk> storedChunks =
-                directory.openChunks(checkpointIndex, checkpointRowsEnd, isInCheckpoint, lastSyncedStart);
+                directory.openChunks(checkpoint, checkpointRowsEnd, isInCheckpoint, lastSyncedStart);
         try {
-            long nextIndex = checkpointIndex + 1;
+            long nextIndex = checkpoint.lastIndex() + 1;
+long termId = ChunkTerms.computeId(checkpoint, checkpoint.lastIndex());
             for (Chunk chunk : storedChunks) {
                 boolean isUnacknowledged = lastSyncedStart > 0 && chunk.getFirstIndex() > lastSyncedStart;
-                if (chunk.getEndIndex() == chunk.getFirstIndex()
-                        || (chunk.getFirstIndex() > nextIndex && isUnacknowledged)) {
+long priorTermId = chunk.getFirstIndex() == nextIndex ? termId : ChunkTerms.computeId(checkpoint, chunk.getFirstIndex() - 1);
+boolean lacksPredecessor = chunk.getFirstIndex() > nextIndex || ChunkTerms.areDifferent(chunk.getTerms().priorId(), priorTermId);
+if (chunk.getEndIndex() == chunk.getFirstIndex() || (lacksPredecessor && isUnacknowledged)) {
                     directory.eraseChunk(chunk, groupSync.trackSync());
-                } else if (chunk.getFirstIndex() > nextIndex) {
-                    directory.quarantineChunk(chunk, nextIndex);
-                } else {
+                } else if (lacksPredecessor) {
+directory.quarantineChunk(chunk);
+} else {
+if (chunk.getEndIndex() >= nextIndex && chunk.isLoaded()) {
+chunk.deriveTerms(priorTermId);
+termId = chunk.getTerms().lastId();
+}
                     addRecoveredChunk(chunk);
                     nextIndex = Math.max(nextIndex, chunk.getEndIndex());
                 }
@@ -96,13 +102,13 @@ public final class EntryLog {
                             Objects.requireNonNull(rangeDirectory),
                             chunks.isEmpty() ? 0 : chunks.lastKey());
             Chunk lastChunk = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
-            if (lastChunk != null && lastChunk.getEndIndex() == nextIndex) {
+            if (lastChunk != null && lastChunk.getEndIndex() == nextIndex && lastChunk.getTerms().lastId() == termId) {
                 activeChunk = lastChunk;
             } else {
                 if (lastChunk != null) {
                     sealChunk(lastChunk);
                 }
-                activeChunk = createChunk(nextIndex, checkpointRowsEnd);
+                activeChunk = createChunk(nextIndex, checkpointRowsEnd, termId);
             }
         } catch (UncheckedIOException exception) {
             storedChunks.forEach(Chunk::unload);
@@ -199,7 +205,7 @@ public final class EntryLog {
                 || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
                 || activeChunk.isFull(maxChunkBytes)) {
             sealChunk(activeChunk);
-            activeChunk = createChunk(activeChunk.getEndIndex(), activeChunk.computeRowsEnd());
+            activeChunk = createChunk(activeChunk.getEndIndex(), activeChunk.computeRowsEnd(), activeChunk.getTerms().lastId());
         }
         activeChunk.append(entry);
         groupSync.setWrittenIndex(getLastIndex());
@@ -233,9 +239,10 @@ public final class EntryLog {
         updateBounds();
     }
 
-    /** Leaves a gap up to and including {@code index}, all of whose rows are before {@code rowsEnd}. */
-    public void skipTo(long index, long rowsEnd) {
-        Chunk nextChunk = Chunk.create(storage, directory.getChunkPath(index + 1), index + 1, rowsEnd);
+    /** Leaves a gap up to the end of {@code outline}, all of whose rows are before {@code rowsEnd}. */
+    public void skipTo(LogOutline outline, long rowsEnd) {
+long index = outline.lastIndex();
+        Chunk nextChunk = Chunk.create(storage, directory.getChunkPath(index + 1), index + 1, rowsEnd, outline);
         if (activeChunk.getEntries().isEmpty()) {
             eraseActiveChunk();
         } else {
@@ -480,9 +487,9 @@ public final class EntryLog {
         }
     }
 
-    private Chunk createChunk(long firstIndex, long priorRowsEnd) {
-        Chunk chunk = Chunk.create(storage, directory.getChunkPath(firstIndex), firstIndex, priorRowsEnd);
-        chunks.put(firstIndex, chunk);
+    private Chunk createChunk(long firstIndex, long priorRowsEnd, long priorTermId) {
+        Chunk chunk = Chunk.create(storage, directory.getChunkPath(firstIndex), firstIndex, priorRowsEnd, priorTermId);
+chunks.put(firstIndex, chunk);
         return chunk;
     }
 

@@ -119,7 +119,9 @@ final class Replica {
                 : Json.decode(stored, Membership.class);
         setEntry(entry.supersedes(membership.entry()) ? entry : membership.entry());
 
-        commitMemory = new CommitMemory(endpoint.environment(), entry.id(), directory);
+        // A backup may have copied the membership file before the log.
+setPromisedTerm(Term.max(getPromisedTerm(), last.term()));
+commitMemory = new CommitMemory(endpoint.environment(), entry.id(), directory);
         List<String> markers = RestoreMarkers.listMarkers(endpoint.storage());
         boolean isNewRestore =
                 !getRestoreState().markers().containsAll(markers) || last.index() < commitMemory.getIndex();

@@ -1,5 +1,6 @@
 package org.australis.ingest.store;
 
+import org.australis.protocol.source.LogOutline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -28,7 +29,7 @@ final class OfferLog {
     OfferLog(Environment environment, String path, long maxChunkBytes) {
         environment.storage().delete(path);
         rows = new RowLog(
-                environment, new EntryLog(environment, path, maxChunkBytes, 0, Timestamps.BEGINNING, _ -> false, null));
+                environment, new EntryLog(environment, path, maxChunkBytes, LogOutline.EMPTY, Timestamps.BEGINNING, _ -> false, null));
     }
 
     boolean isEmpty() {

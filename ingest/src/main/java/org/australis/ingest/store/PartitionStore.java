@@ -72,8 +72,7 @@ public final class PartitionStore {
         log = new EntryLog(
                 environment,
                 directory + "/log",
-                maxChunkBytes,
-                committed.getLastIndex(),
+                maxChunkBytes, committed.getOutline(),
                 committed.getRowsEnd(),
                 committed::containsSegment,
                 directory);
@@ -244,7 +243,7 @@ public final class PartitionStore {
      */
     public void installState(byte[] encodedState) {
         PartitionState state = PartitionState.decode(encodedState);
-        log.skipTo(state.getLastIndex(), state.getRowsEnd());
+        log.skipTo(state.getOutline(), state.getRowsEnd());
         committed = state;
         logged = replayUncommittedEntries();
         columns = null;

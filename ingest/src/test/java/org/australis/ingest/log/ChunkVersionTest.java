@@ -1,5 +1,6 @@
 package org.australis.ingest.log;
 
+import org.australis.protocol.source.LogOutline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -126,8 +127,7 @@ class ChunkVersionTest {
         return new EntryLog(
                 environment,
                 "log",
-                1 << 20,
-                checkpointIndex,
+                1 << 20, new LogOutline(List.of(), checkpointIndex),
                 BEGINNING,
                 segment -> segment.to() <= checkpointIndex,
                 null);

@@ -1,5 +1,7 @@
 package org.australis.ingest.log;
 
+import java.util.List;
+import org.australis.protocol.source.LogOutline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -18,16 +20,16 @@ class DamagedIndexTest {
         SimulatedWorld world = new SimulatedWorld(1);
         SimulatedProcess process = world.addProcess("node", "region");
         Environment environment = process.start();
-        Chunk chunk = Chunk.create(environment.storage(), FIRST_PATH, 1, Timestamps.BEGINNING);
+        Chunk chunk = Chunk.create(environment.storage(), FIRST_PATH, 1, Timestamps.BEGINNING, LogOutline.EMPTY);
         chunk.append(EncodedEntry.encode(new LogEntry.Fence(1)));
         chunk.seal();
         chunk.sync(chunk::unload);
-        Chunk emptyChunk = Chunk.create(environment.storage(), "log/0000000000000000002.log", 2, Timestamps.BEGINNING);
+        Chunk emptyChunk = Chunk.create(environment.storage(), "log/0000000000000000002.log", 2, Timestamps.BEGINNING, LogOutline.EMPTY);
         emptyChunk.sync(emptyChunk::unload);
         world.runFor(SECOND);
         process.getDisk().corruptFile(FIRST_PATH, chunk.getSealedEntryBytes() + RecordFile.RECORD_OVERHEAD_BYTES);
 
-        EntryLog log = new EntryLog(environment, "log", 1 << 20, 1, Timestamps.BEGINNING, _ -> false, null);
+        EntryLog log = new EntryLog(environment, "log", 1 << 20, new LogOutline(List.of(), 1), Timestamps.BEGINNING, _ -> false, null);
         log.sync(() -> {
             log.append(EncodedEntry.encode(new LogEntry.Fence(2)));
             log.sync(() -> {});

@@ -1,5 +1,6 @@
 package org.australis.ingest.store;
 
+import org.australis.protocol.source.LogOutline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -67,7 +68,7 @@ class PauseMigrationTest {
 
     @Test
     void pausesThatTheSecondReleaseHasCopiedAreAbandonedSpans() {
-        Chunk chunk = Chunk.create(storage, "copy/log/0000000000000000001.log", 1, BEGINNING);
+        Chunk chunk = Chunk.create(storage, "copy/log/0000000000000000001.log", 1, BEGINNING, LogOutline.EMPTY);
         ENTRIES.forEach(entry -> chunk.append(EncodedEntry.encode(entry)));
         chunk.unload();
         writeCheckpoint(6);

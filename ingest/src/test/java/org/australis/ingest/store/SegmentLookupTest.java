@@ -1,5 +1,6 @@
 package org.australis.ingest.store;
 
+import org.australis.protocol.source.LogOutline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class SegmentLookupTest {
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final EntryLog log = new EntryLog(
-            world.addProcess("node", "region").start(), "log", 16 << 10, 0, Timestamps.BEGINNING, _ -> false, null);
+            world.addProcess("node", "region").start(), "log", 16 << 10, LogOutline.EMPTY, Timestamps.BEGINNING, _ -> false, null);
 
     @Test
     void aLookupVisitsOnlyTheSegmentsOfItsStreamsInLoadedAndUnloadedChunks() {
