@@ -1,5 +1,7 @@
 package org.australis.simulation.random;
 
+import org.australis.core.config.ClusterConfig;
+import org.australis.simulation.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -31,13 +33,16 @@ public final class RandomSimulation implements SeededSimulation {
     /** On the longest links, the planner refuses a 1 s bound for a query with several stages. */
     private static final long MAX_RAISED_DELAY_NANOS = 1500 * MILLISECOND;
 
-    private final SimulatedWorld world;
+    private static final int RESTORES_PER_EPISODE = 3;
+
+private final SimulatedWorld world;
     private final SplittableRandom random;
     private final List<FaultKind> faultKinds;
     private final boolean drawsCapacities;
     private final boolean drawsChains;
     private final List<String> script = new ArrayList<>();
     private boolean hasLatentDamage;
+private boolean drawsBackups;
 
     /**
      * Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults.
@@ -57,8 +62,13 @@ public final class RandomSimulation implements SeededSimulation {
         this.drawsCapacities = drawsCapacities;
     }
 
-    @Override
-    public SimulatedWorld getWorld() {
+    /** Makes a {@link FileBackup} of each node run during each episode of faults. Some nodes are then restored in turn. */
+public RandomSimulation enableBackups() {
+drawsBackups = true;
+return this;
+}
+
+@Override public SimulatedWorld getWorld() {
         return world;
     }
 
@@ -107,8 +117,13 @@ public final class RandomSimulation implements SeededSimulation {
             script.add(describePlacement(simulation.getCluster().getCatalog()));
             FaultInjector injector = new FaultInjector(simulation, topology, randomQueries, random, this::recordStep);
             for (int episode = random.nextInt(1, 4); episode > 0 && !faultKinds.isEmpty(); episode--) {
-                runEpisode(injector);
-            }
+                long durationNanos = scheduleEpisode(injector);
+if (drawsBackups && !hasLatentDamage) {
+runBackups(simulation.getCluster(), durationNanos);
+} else {
+world.runFor(durationNanos);
+}
+}
             return simulation.verify();
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError(
@@ -124,7 +139,7 @@ public final class RandomSimulation implements SeededSimulation {
 
     private String formatCommand() {
         String command = "australis soak " + world.getSeed() + " 1" + (drawsCapacities ? "" : " --default-capacities")
-                + (drawsChains ? " --chains" : "");
+                + (drawsChains ? " --chains" : "") + (drawsBackups ? " --backups" : "");
         return faultKinds.equals(FaultKind.ALL)
                 ? command
                 : command + " --faults "
@@ -151,10 +166,10 @@ public final class RandomSimulation implements SeededSimulation {
     }
 
     /**
-     * Runs up to three overlapping faults. The next episode may begin during the correction, except after a lost disk:
+     * Schedules up to three overlapping faults, and returns the time until the next episode. That may begin during the correction, except after a lost disk:
      * the promises need one replica of everything to survive.
      */
-    private void runEpisode(FaultInjector injector) {
+    private long scheduleEpisode(FaultInjector injector) {
         long durationNanos = 0;
         boolean erasesDisk = false;
         List<FaultKind> weightedKinds = faultKinds.stream()
@@ -184,8 +199,22 @@ public final class RandomSimulation implements SeededSimulation {
                 world.schedule(faultNanos, fault.repair());
             });
         }
-        world.runFor(durationNanos + (erasesDisk ? Correction.BOUND_NANOS : random.nextInt(8000) * MILLISECOND));
-    }
+        return durationNanos + (erasesDisk || drawsBackups ? Correction.BOUND_NANOS : random.nextInt(8000) * MILLISECOND);
+}
+
+private void runBackups(SimulatedCluster cluster, long episodeNanos) {
+List<FileBackup> backups = new ArrayList<>();
+for (ClusterConfig.Node node : cluster.getConfig().nodes()) {
+long durationNanos = episodeNanos - random.nextLong(Correction.BOUND_NANOS);
+backups.add(new FileBackup(world, world.getProcess(node.name()), random.nextLong(), durationNanos));
+}
+world.runFor(episodeNanos);
+Collections.shuffle(backups, random);
+for (FileBackup backup : backups.subList(0, RESTORES_PER_EPISODE)) {
+recordStep(backup.restoreNode());
+world.runFor(Correction.BOUND_NANOS);
+}
+}
 
     private static String describePlacement(CatalogSnapshot catalog) {
         Stream<String> partitions =
