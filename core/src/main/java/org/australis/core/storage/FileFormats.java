@@ -28,12 +28,14 @@ public final class FileFormats {
 
     public static final FileFormat OVERLAY_SPILL = new FileFormat("AOVL", 3, 1);
 
-    public static final FileFormat DURABLE_SPOOL = new FileFormat("ADSP", 1);
+    /** In version 2, held rows can end with a cursor, and a segment without bytes abandons its span. */
+public static final FileFormat DURABLE_SPOOL = new FileFormat("ADSP", 2, 1);
+
 
     public static final FileFormat TEMPORARY_SPOOL = new FileFormat("ASPL", 1);
 
     /** A snapshot of version 2 can have key tolerances, and a file of version 3 divided batches. */
-    public static final FileFormat ALERT_STATE = new FileFormat("AALT", 3, 1);
+    public static final FileFormat ALERT_STATE = new FileFormat("AALT", 4, 1);
 
     private static final List<FileFormat> ALL = List.of(
             CATALOG_COPY,
