@@ -176,6 +176,7 @@ public final class RecordFile {
 
     /**
      * Visits the records in order, and removes a torn tail. Returns the number of bytes removed.
+     * In a file without a marker, every byte counts as synced.
      *
      * @throws AustralisException CORRUPT, after the earlier records, if a synced one is damaged or missing. The content
      *     of the file is then unchanged.
@@ -190,9 +191,9 @@ public final class RecordFile {
             visitor.visit(position, payload);
             position += RECORD_OVERHEAD_BYTES + payload.length;
         }
-        if (hasSyncMarker() ? position < syncedSize : hasDamageEvidence(position)) {
+        if (position < (hasSyncMarker() ? syncedSize : size())) {
             throw AustralisException.corrupt(
-                    path + " has a truncated or corrupt record at byte " + position + ", in data that had been synced");
+                    path + " has a truncated or corrupt record at byte " + position + ", in data that " + (hasSyncMarker() ? "had been" : "may have been") + " synced");
         }
         if (position == getFirstPosition()) {
             rewriteHeader();
@@ -458,35 +459,6 @@ public final class RecordFile {
             marker.store(file);
             storedMarker = marker;
         }
-    }
-
-    /**
-     * Returns whether the invalid record at {@code position} of a file without a marker cannot be a torn write: it is
-     * unreadable, a valid record follows it, one bit of its length is flipped, or all of its sectors were written.
-     */
-    private boolean hasDamageEvidence(long position) {
-        if (position + RECORD_OVERHEAD_BYTES > size()) {
-            return false;
-        }
-        int recordBytes = readRecordSize(position);
-        byte[] record = tryReadRange(file, position, Math.max(recordBytes, RECORD_OVERHEAD_BYTES));
-        return record == null
-                || tryReadWithCorrectedLength(position) != null
-                || (recordBytes > 0
-                        && (tryRead(position + recordBytes) != null || !mayHaveUnwrittenBytes(record, position)));
-    }
-
-    /** A torn write leaves zeros: at the end of the record, or in the part of it that lies in one sector. */
-    private static boolean mayHaveUnwrittenBytes(byte[] record, long position) {
-        byte[] zeros = new byte[SECTOR_BYTES];
-        for (int start = 0; start < record.length; ) {
-            int length = (int) Math.min(record.length - start, SECTOR_BYTES - (position + start) % SECTOR_BYTES);
-            if (Arrays.equals(record, start, start + length, zeros, 0, length)) {
-                return true;
-            }
-            start += length;
-        }
-        return record[record.length - 1] == 0;
     }
 
     /** Passes each part of the record to {@code partWriter}, with its offset. */

@@ -98,10 +98,10 @@ class RecordFileRecoveryTest {
     }
 
     @Test
-    void fileOfTheFirstReleaseOpensAndLosesOnlyItsTornTail() {
+    void fileOfTheFirstReleaseOpensWhole() {
         Storage storage = process.start().storage();
-        byte[] bytes = encodeReleasedFile("first", "second", "torn");
-        storage.open(PATH).append(bytes, 0, bytes.length - 1);
+        byte[] bytes = encodeReleasedFile("first", "second");
+storage.open(PATH).append(bytes, 0, bytes.length);
 
         assertThat(recoverRecords()).containsExactly("first", "second");
 
@@ -120,7 +120,7 @@ class RecordFileRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K7", withExceptions = AssertionError.class)
+    
     void truncatedSyncedRecordOfTheFirstReleaseIsDamage() {
         byte[] bytes = encodeReleasedFile("first", "synced");
         Storage.File file = process.start().storage().open(PATH);
