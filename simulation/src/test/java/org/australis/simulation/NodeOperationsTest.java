@@ -1,5 +1,8 @@
 package org.australis.simulation;
 
+import org.australis.testkit.SimulatedDisk;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.BEGINNING;
@@ -100,7 +103,29 @@ class NodeOperationsTest {
     }
 
     @Test
-    void checkNamesWhatWouldLoseItsLastCurrentReplica() {
+void checkWaitsUntilTheSurvivorHasRepairedItsRecord() {
+ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
+RecordReader reader = script.createQuery("amounts", "regions = 'r2,r3'", "SELECT amount FROM readings");
+List<String> replicas = script.cluster.listReplicas("amounts", -1);
+script.commitSegment(1, 0, 10, new ScriptedCluster.Reading(5, 1));
+script.waitUntilStable(reader, 10);
+script.world.runFor(15 * SECOND);
+SimulatedProcess survivor = script.world.getProcess(replicas.getLast());
+String directory = SimulatedCluster.getRecordDirectory(script.cluster.getCatalog().get(QueryEntry.KIND, "amounts"));
+survivor.getDisk().listFiles().stream().filter(path -> path.startsWith(directory)).forEach(survivor.getEnvironment().storage()::delete);
+script.world.runFor(SECOND);
+// The repair waits for the only intact replica.
+script.world.getProcess(replicas.getFirst()).pause();
+survivor.restart();
+script.world.runFor(2 * SECOND);
+
+
+assertThat(checkStop(script.cluster, replicas.subList(0, 1))).anyMatch(reason -> reason.startsWith("fragment amounts"));
+script.world.getProcess(replicas.getFirst()).resume();
+waitUntilSafe(script.world, script.cluster, replicas.getFirst());
+}
+
+@Test void checkNamesWhatWouldLoseItsLastCurrentReplica() {
         ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
         SimulatedCluster cluster = script.cluster;
         RecordReader reader = script.createQuery("amounts", "regions = 'r1,r3'", "SELECT amount FROM readings");
