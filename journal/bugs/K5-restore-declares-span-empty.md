@@ -1,6 +1,6 @@
 # K5: A source declares a span empty that a restore has lost
 
-Status: open
+Status: fixed
 
 Known from the project's journal, docs and tests. The record lacked acknowledged rows, with no error.
 
@@ -36,3 +36,5 @@ Evidence on the new partition's members was rejected: one that was added after t
 `RestoredClusterTest.aPartitionThatIsCreatedAgainKeepsItsLostSpanOpenWithoutStoredBoundaries`, `RestoreTimeTest`, `RestoreEntryTest`,
 `RestoredClusterTest.laterRunsOfAMachineWithoutStoredBoundariesLeaveGapsOpenUntilAPause`. Expected to fail:
 `RestoredClusterTest.aProgramThatResumesAtTheCommittedFrontierLeavesTheLostSpanOpen`.
+
+**Closed** by [requiring proof](../restored-copies.md), which replaces what this page calls open.

@@ -1,6 +1,6 @@
 # K7: Damage that leaves no evidence of a sync
 
-Status: open
+Status: fixed
 
 **Found by.** Known from the project's journal and docs.
 
@@ -22,3 +22,5 @@ leaves the same state as input without rows.
 
 **Spools.** Fixed: after its first sync, a spool has a marker outside the directory of its files, so a missing `synced-*` file or directory is
 damage. `ingest` also detects the loss of a whole spool (N270). `LostSpoolFileTest` shows it.
+
+**Closed** by [requiring proof](../restored-copies.md), which replaces what this page calls open.

@@ -1,6 +1,6 @@
 # N138: a restore abandons the rows of a site that was paused in the backup
 
-Status: open
+Status: fixed
 
 **Found by** the operator tester, a model. After both files were sent again, the record had 40 of 60 rows. The others were in
 `TABLE.abandoned.jsonl`.
@@ -22,3 +22,5 @@ would. So does a backup of an earlier release, which has no identity file, and a
 paused site, so any rule fails in one of the two histories. The operator can declare such a restore with a file in `restores/`.
 
 **Tests.** `RestoredPauseTest` and `CopyDetectorTest`. `RestoredPauseTest.rowsCanBeSentAgainAfterThoseOfAnotherStream` is the undeclared case, and is expected to fail.
+
+**Closed** by [requiring proof](../restored-copies.md), which replaces what this page calls open.

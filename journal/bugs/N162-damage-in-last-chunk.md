@@ -1,6 +1,6 @@
 # N162: damage in the last chunk cost every later row of it
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the ingest fixes, a model. With every copy damaged, a query read 0 of 200 rows that were intact on both disks.
 
@@ -27,3 +27,5 @@ the end of the file the checkpoint's index, since the chunk may be from an older
 
 **Tests.** `DamagedEntryTest.membersRepairDifferentSectorsOfTheLastChunk`, `.rowsAfterASectorThatEveryMemberHasLostStayReadable` and
 `.rowsAfterAnEntryThatEveryMemberHasLostStayReadable`; `ChunkVersionTest` for version 1.
+
+**Closed** by [requiring proof](../restored-copies.md), which replaces what this page calls open.

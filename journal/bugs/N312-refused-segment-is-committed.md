@@ -12,3 +12,5 @@ log that one. The source then reported the first receipt.
 **Not reproduced.** An earlier transmission on a broken session could in theory reach a primary after both the refusal and a `RESUME`.
 
 **Test.** `OutdatedRefusalTest`.
+
+**Later reproduced** in another form, and [fixed](../restored-copies.md#a-refusal-that-a-later-transmission-contradicts-n312).

@@ -81,10 +81,17 @@ class Client:
         body = json.dumps({"columns": encode_columns(description, frame)})
         self._transport.request_json(f"/v1/tables/{quote(table, safe='')}/rows", body.encode(), read_timeout=60)
 
-    def open_writer(self, table: str, streams: str | Sequence[str], *, start: TimeLike | None = None) -> Writer:
-        """Return a writer that begins at the boundary `start`, by default the start of `streams`."""
+    def open_writer(
+        self, table: str, streams: str | Sequence[str], *, start: TimeLike | None = None, has_all_rows: bool = False
+    ) -> Writer:
+        """Return a writer that begins at the boundary `start`, by default the start of `streams`.
+
+        `has_all_rows` asserts that the caller sends all rows from `start` on, also those that a restored cluster has
+        lost. It holds for a boundary that the program has stored, but not for one from the cluster's status.
+        """
         names = [streams] if isinstance(streams, str) else streams
-        return Writer(self._transport, self.describe_table(table), names, convert_to_nanoseconds(start, BEGINNING))
+        boundary = convert_to_nanoseconds(start, BEGINNING)
+        return Writer(self._transport, self.describe_table(table), names, boundary, has_all_rows)
 
     def subscribe_events(
         self, query: str, *, start: TimeLike | None = None, until: TimeLike | None = None

@@ -25,7 +25,9 @@ _MAX_CONCURRENT_REQUEST_COUNT = 4
 class Writer:
     """Sends the rows of one or more streams of one region, in time order. Not thread-safe."""
 
-    def __init__(self, transport: Transport, table: TableDescription, streams: Sequence[str], boundary: int) -> None:
+    def __init__(
+        self, transport: Transport, table: TableDescription, streams: Sequence[str], boundary: int, has_all_rows: bool
+    ) -> None:
         if table.time_column is None:
             raise AustralisError("invalid", f"{table.name!r} is a reference table; use load_reference_table")
         self._transport = transport
@@ -33,6 +35,7 @@ class Writer:
         self._time_column = table.time_column
         self._streams = list(streams)
         self._boundary = boundary
+        self._has_all_rows = has_all_rows
         self._iterator_buffer = IteratorBuffer()
 
     @property
@@ -103,6 +106,8 @@ class Writer:
             for request in requests:
                 request.result()
         self._boundary = end
+        # Later spans begin at a boundary that was acknowledged to this writer.
+        self._has_all_rows = True
         self._iterator_buffer.discard_rows()
         if trimmed_errors:
             raise trimmed_errors[0]
@@ -115,6 +120,7 @@ class Writer:
                 "streams": self._streams,
                 "from": format_time(start),
                 "to": format_time(end),
+                "has_all_rows": self._has_all_rows,
                 "columns": encode_columns(self._table, frame),
             }
             body = orjson.dumps({"segments": [segment]})

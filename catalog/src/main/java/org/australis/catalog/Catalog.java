@@ -8,6 +8,9 @@ public interface Catalog {
     /** Returns the local copy. It holds only committed values, and may be stale. */
     CatalogSnapshot getSnapshot();
 
+    /** Returns why a restore makes this node refuse input and tokens without the admin role, or empty. */
+    String describeRestoreHold();
+
     /** Calls the listener after each change of the local copy. */
     void addListener(Consumer<CatalogSnapshot> listener);
 

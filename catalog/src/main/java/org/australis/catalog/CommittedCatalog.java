@@ -14,6 +14,11 @@ public record CommittedCatalog(ReplicatedCatalog catalog) implements Catalog {
     }
 
     @Override
+    public String describeRestoreHold() {
+        return catalog.describeRestoreHold();
+    }
+
+    @Override
     public void addListener(Consumer<CatalogSnapshot> listener) {
         catalog.addReceiptListener(listener);
     }

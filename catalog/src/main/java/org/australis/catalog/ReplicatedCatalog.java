@@ -12,6 +12,7 @@ import org.australis.catalog.CatalogProtocol.SubmitRequest;
 import org.australis.catalog.CatalogProtocol.SubmitResponse;
 import org.australis.catalog.CatalogProtocol.VersionRequest;
 import org.australis.catalog.CatalogProtocol.VersionResponse;
+import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
@@ -51,6 +52,7 @@ public final class ReplicatedCatalog implements Catalog {
     private final long openTime;
     private final boolean hasOpenedStoredCopy;
     private final CatalogCopy copy;
+    private final RestoreGuard restoreGuard;
     private final List<Consumer<CatalogSnapshot>> listeners = new ArrayList<>();
     private final List<VersionWaiter> versionWaiters = new ArrayList<>();
     private final List<Consumer<CatalogSnapshot>> receiptListeners = new ArrayList<>();
@@ -68,6 +70,7 @@ public final class ReplicatedCatalog implements Catalog {
         openTime = getWallTime();
         this.copy = new CatalogCopy(endpoint.storage(), this::notifyReceiptListeners, this::notifyListeners);
         hasOpenedStoredCopy = copy.getReceivedVersion() > 0;
+        restoreGuard = new RestoreGuard(endpoint.environment(), copy);
         this.publisher = new CatalogPublisher(copy::getCatalogId);
         this.watches = new WatchSelector(endpoint.messenger(), copy, this::publishCopy);
     }
@@ -84,6 +87,7 @@ public final class ReplicatedCatalog implements Catalog {
                         request -> CompletableFuture.completedFuture(describeCopy(request.knownVersion())));
         checkWatches(votersByDistance.get());
         endpoint.scheduler().scheduleRepeatedly(WATCH_CHECK_PERIOD_NANOS, () -> checkWatches(votersByDistance.get()));
+        restoreGuard.resolveRestore(this, this::notifyReceiptListeners);
     }
 
     /** Returns the wall clock at which this process opened the catalog. */
@@ -106,6 +110,14 @@ public final class ReplicatedCatalog implements Catalog {
     }
 
     @Override
+    public String describeRestoreHold() {
+        return restoreGuard.isWaiting()
+                ? "node " + endpoint.name()
+                        + " has been restored from a backup, and accepts no input and only admin tokens until it has reached the catalog leader"
+                : RestoreHoldEntry.describeHold(getReceivedState());
+    }
+
+    @Override
     public void addListener(Consumer<CatalogSnapshot> listener) {
         listeners.add(listener);
     }
@@ -115,7 +127,7 @@ public final class ReplicatedCatalog implements Catalog {
         return copy.getReceivedState();
     }
 
-    /** Calls {@code listener} after each change of {@link #getReceivedState}. */
+    /** Calls {@code listener} after each change of {@link #getReceivedState} or {@link #describeRestoreHold}. */
     public void addReceiptListener(Consumer<CatalogSnapshot> listener) {
         receiptListeners.add(listener);
     }
@@ -329,6 +341,7 @@ public final class ReplicatedCatalog implements Catalog {
     }
 
     private void notifyListeners() {
+        restoreGuard.recordVersion();
         publishCopy();
         CatalogState snapshot = getSnapshot();
         for (Consumer<CatalogSnapshot> listener : List.copyOf(listeners)) {

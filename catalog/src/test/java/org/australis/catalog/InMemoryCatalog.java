@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -63,6 +64,11 @@ public final class InMemoryCatalog {
         @Override
         public CatalogSnapshot getSnapshot() {
             return copy;
+        }
+
+        @Override
+        public String describeRestoreHold() {
+            return RestoreHoldEntry.describeHold(copy);
         }
 
         @Override

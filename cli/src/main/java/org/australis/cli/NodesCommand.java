@@ -15,7 +15,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code australis nodes}: takes nodes out of service without breaking a promise. */
-@Command(name = "nodes", description = "List, drain and remove nodes, and check that they are safe to stop.")
+@Command(
+        name = "nodes",
+        description =
+                "List, drain and remove nodes, check that they are safe to stop, and release them after a restore.")
 final class NodesCommand {
     @Spec
     CommandSpec spec = CommandSpec.create();
@@ -99,6 +102,16 @@ final class NodesCommand {
         try (AustralisClient client = cluster.connect("client")) {
             String remainingWait = client.forceVote(name);
             printProgress(remainingWait.isEmpty() ? name + " votes." : name + ": " + remainingWait);
+        }
+    }
+
+    @Command(
+            name = "release",
+            description = "Let a cluster that was restored from a backup accept input and all tokens again."
+                    + " First repeat the statements, token revocations and node removals since the backup.")
+    void releaseCluster(@Mixin ClientOptions cluster) {
+        try (AustralisClient client = cluster.connect("client")) {
+            printProgress(client.releaseCluster() ? "The cluster is released." : "The cluster is not held.");
         }
     }
 

@@ -88,10 +88,13 @@ final class SoakCommand implements Callable<Integer> {
                     "Draw only chains of up to eight stages, whose rows show whether they are true for some input.")
     boolean drawsChains;
 
-    @Option(names = "--backups", description = "Also copy the files of the running nodes one by one during the faults, and restore some nodes.")
-boolean drawsBackups;
+    @Option(
+            names = "--backups",
+            description =
+                    "Also copy the files of the running nodes one by one during the faults, and restore some nodes.")
+    boolean drawsBackups;
 
-@Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
+    @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
 
     @Option(
@@ -121,9 +124,11 @@ boolean drawsBackups;
                     "--lifecycle cannot be combined with --streams, --overload, --faults, --chains or --default-capacities");
         }
         if (drawsBackups && (changesStreams || runsLifecycle || utilizationPercent != null)) {
-throw new ParameterException(spec.commandLine(), "--backups cannot be combined with --streams, --lifecycle or --overload");
-}
-if (utilizationPercent != null) { validateOverloadOptions(utilizationPercent);
+            throw new ParameterException(
+                    spec.commandLine(), "--backups cannot be combined with --streams, --lifecycle or --overload");
+        }
+        if (utilizationPercent != null) {
+            validateOverloadOptions(utilizationPercent);
         } else if (spec.commandLine().getParseResult().hasMatchedOption("--triggers")) {
             throw new ParameterException(spec.commandLine(), "--triggers requires --overload");
         }
@@ -157,10 +162,10 @@ if (utilizationPercent != null) { validateOverloadOptions(utilizationPercent);
             return new MembershipSimulation(seed);
         }
         if (utilizationPercent != null) {
-return new OverloadSimulation(seed, utilizationPercent, triggers, output::println);
-}
-RandomSimulation simulation = new RandomSimulation(seed, faultKinds, !usesDefaultCapacities, drawsChains);
-return drawsBackups ? simulation.enableBackups() : simulation;
+            return new OverloadSimulation(seed, utilizationPercent, triggers, output::println);
+        }
+        RandomSimulation simulation = new RandomSimulation(seed, faultKinds, !usesDefaultCapacities, drawsChains);
+        return drawsBackups ? simulation.enableBackups() : simulation;
     }
 
     private void validateOverloadOptions(int percent) {

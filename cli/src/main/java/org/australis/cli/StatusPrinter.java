@@ -31,6 +31,9 @@ final class StatusPrinter {
 
     void printCluster(ClusterStatus status) {
         output.println("Catalog: " + (status.catalogAvailable() ? "available" : "no majority is reachable"));
+        if (!status.restoreHold().isEmpty()) {
+            output.println("Held: " + status.restoreHold());
+        }
         status.nodes().stream()
                 .filter(node -> !node.catalogProblem().isEmpty())
                 .forEach(node -> output.println("  " + node.name() + ": " + node.catalogProblem()));

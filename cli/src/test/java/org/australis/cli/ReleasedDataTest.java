@@ -43,6 +43,7 @@ class ReleasedDataTest {
     void continuesFromTheDataOfARelease(Path archive) throws IOException {
         extractArchive(archive);
         runOffline();
+
         try (var _ = LocalCluster.start(directory.resolve("cluster"), new LocalClusterOptions(3, 1, WanProfile.OFF))) {
             // No query can recompute its open state from the ingest logs, so the records depend on the checkpoints.
             runCommand("sql", "-e", "CREATE QUERY q WITH (start = '2020-01-01T00:00:39Z') AS SELECT * FROM detections")
@@ -55,6 +56,13 @@ class ReleasedDataTest {
                             "CREATE QUERY names AS SELECT name FROM significant JOIN known_sources USING (sky_cell)")
                     .assertSuccess();
             sendRemainingInput();
+
+            // The nodes have no boot memory, so an ingest without a stored boundary leaves a hole. CLOSE abandons it.
+            runCommand(
+                            "sql",
+                            "-e",
+                            "ALTER SITE '11' CLOSE; ALTER SITE '12' CLOSE; ALTER STREAM 'broker' INTO notices CLOSE")
+                    .assertSuccess();
 
             assertRecordsEqualOfflineResults();
             assertThat(readRecord("all_notices"))

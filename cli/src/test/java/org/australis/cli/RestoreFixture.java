@@ -20,7 +20,13 @@ abstract class RestoreFixture extends SingleNodeFixture {
         void run() throws IOException;
     }
 
+    /** Also releases the cluster, as an operator does after a restore. */
     static void restartNode(FileAction action) throws IOException {
+        restartWithoutRelease(action);
+        runCommand("nodes", "release").assertSuccess();
+    }
+
+    static void restartWithoutRelease(FileAction action) throws IOException {
         node.close();
         action.run();
         node = NodeServer.start(new ClusterDirectory(directory), NODE);

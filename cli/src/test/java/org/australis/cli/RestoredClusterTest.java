@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sources after the cluster is restored from a copy that lacks acknowledged rows. */
 @Timeout(120)
@@ -288,20 +287,6 @@ class RestoredClusterTest extends RestoreFixture {
                 .assertSuccess();
         assertThat(ingestRow("moved", "6,1,60", 7)).doesNotContain("lacks");
         assertThat(readRecordUntil("moved", 7)).isEqualTo("1,11,10 1,11,20 1,11,40 1,11,60");
-    }
-
-    @Test
-    @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
-    void aProgramThatResumesAtTheCommittedFrontierLeavesTheLostSpanOpen() throws Exception {
-        createTable("program", 1);
-        ingestRow("program", "1,1,10", 2);
-        restartNode(this::saveCopy);
-        ingestRow("program", "2,1,30", 5);
-        restartNode(this::restoreCopy);
-        try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r01")) {
-            sendBoundary(client.openSource("program").openStream("1", Instant.parse(formatTime(2))), 7);
-        }
-        runCommand("ingest", "program", writeFile("2,1,30")).assertSuccess();
     }
 
     @Test

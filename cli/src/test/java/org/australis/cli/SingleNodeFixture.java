@@ -94,13 +94,16 @@ abstract class SingleNodeFixture {
         Files.writeString(file, text, StandardOpenOption.APPEND);
     }
 
-    /** Sends comma-separated segments in JSON to the HTTP API. */
-    static HttpResponse<String> postSegments(String table, String segments) throws IOException, InterruptedException {
-        String url = new ObjectMapper()
+    static String readNodeUrl() throws IOException {
+        return new ObjectMapper()
                 .readTree(runCommand("status", "--json").assertSuccess().output())
                 .at("/nodes/0/url")
                 .asText();
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/v1/tables/" + table + "/segments"))
+    }
+
+    /** Sends comma-separated segments in JSON to the HTTP API. */
+    static HttpResponse<String> postSegments(String table, String segments) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(readNodeUrl() + "/v1/tables/" + table + "/segments"))
                 .header(
                         "Authorization",
                         "Bearer "

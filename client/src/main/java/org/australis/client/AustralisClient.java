@@ -122,6 +122,11 @@ public final class AustralisClient implements AutoCloseable {
         return loop.call(() -> admin.forceVote(node)).remainingWait();
     }
 
+    /** Lets a restored cluster accept input and all tokens again. Returns false if it was not held. */
+    public boolean releaseCluster() {
+        return loop.call(admin::releaseCluster).wasHeld();
+    }
+
     public TableDescription describeTable(String table) {
         return loop.call(() -> admin.describeTable(table));
     }

@@ -43,7 +43,13 @@ public final class Source implements AutoCloseable {
         quota = new SourceQuota(loop, definition.name(), options.maxUnacknowledgedBytes());
         spoolStorage = options.spoolDirectory() == null ? null : loop.process().openStorage(options.spoolDirectory());
         journal = spoolStorage == null ? null : openJournal(spoolStorage, definition.name(), endpoint);
-        sender = new SourceSender(endpoint, definition.name(), journal, options.holeListener(), options.pauseHandler());
+        sender = new SourceSender(
+                endpoint,
+                definition.name(),
+                journal,
+                options.holeListener(),
+                options.pauseHandler(),
+                options.rowAssertion());
         List<CompletableFuture<Void>> recoveredSegments = new ArrayList<>();
         sender.visitPendingSegments((acknowledgement, byteCount) -> {
             recoveredSegments.add(Futures.recoverError(acknowledgement, AustralisException.Code.TRIMMED, _ -> {}));

@@ -3,6 +3,7 @@ package org.australis.client;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.australis.client.source.PauseHandler;
+import org.australis.client.source.RowAssertion;
 import org.australis.protocol.source.Hole;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,12 +18,14 @@ import org.slf4j.LoggerFactory;
  * @param holeListener gets, on the event loop, each span that the cluster lacks before an acknowledged segment and that
  *     the source no longer has, as after a restore of all nodes
  * @param pauseHandler null to have segments of paused streams refused
+ * @param rowAssertion which segments a stream accepts before its restore time
  */
 public record SourceOptions(
         long maxUnacknowledgedBytes,
         @Nullable Path spoolDirectory,
         Consumer<Hole> holeListener,
-        @Nullable PauseHandler pauseHandler) {
+        @Nullable PauseHandler pauseHandler,
+        RowAssertion rowAssertion) {
     public static final long DEFAULT_MAX_SPOOL_BYTES = 16L << 30;
 
     private static final Logger LOG = LoggerFactory.getLogger(Source.class);
@@ -33,15 +36,25 @@ public record SourceOptions(
                 maxUnacknowledgedBytes,
                 spoolDirectory,
                 hole -> LOG.warn("The cluster lacks {}. Queries wait until it is sent again or abandoned", hole),
-                null);
+                null,
+                RowAssertion.AFTER_ACKNOWLEDGEMENT);
     }
 
     public SourceOptions withHoleListener(Consumer<Hole> listener) {
-        return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, listener, pauseHandler);
+        return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, listener, pauseHandler, rowAssertion);
     }
 
     public SourceOptions withPauseHandler(PauseHandler handler) {
-        return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, holeListener, handler);
+        return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, holeListener, handler, rowAssertion);
+    }
+
+    /** Asserts that each segment has all rows of its span, also of one that a restored cluster has lost. See docs/restore.md. */
+    public SourceOptions withAllRows() {
+        return withRowAssertion(RowAssertion.ALWAYS);
+    }
+
+    public SourceOptions withRowAssertion(RowAssertion assertion) {
+        return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, holeListener, pauseHandler, assertion);
     }
 
     /** Returns the options of a source that survives its own crash. */

@@ -20,7 +20,9 @@ public class AustralisException extends RuntimeException {
          * A segment's whole span is committed, so its source continues. But it is not acknowledged, because some of its
          * rows could not be compared with the committed ones, which the retention has removed.
          */
-        TRIMMED
+        TRIMMED,
+        /** A restore may have lost rows of a segment's span, and its source has not asserted that it has all of them. */
+        RESTORED
     }
 
     private final Code code;

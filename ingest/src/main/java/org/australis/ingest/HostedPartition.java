@@ -14,12 +14,14 @@ import org.australis.core.value.Durations;
 import org.australis.ingest.admission.ClockGuard;
 import org.australis.ingest.admission.Sequencer;
 import org.australis.ingest.admission.SourceGateway;
+import org.australis.ingest.log.ChunkUpgrader;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.LogScrubber;
 import org.australis.ingest.log.RowTimeSearch;
 import org.australis.ingest.replication.EpochGuard;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
+import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.CatalogReconciler;
 import org.australis.ingest.streams.PauseFiller;
@@ -40,6 +42,7 @@ final class HostedPartition implements Member.Listener {
 
     private final PartitionStore store;
     private final LogScrubber scrubber;
+    private final ChunkUpgrader upgrader;
     private final Member member;
     private final Sequencer sequencer;
     private final SourceGateway gateway;
@@ -73,10 +76,11 @@ final class HostedPartition implements Member.Listener {
                 maxChunkBytes,
                 TableIdentityEntry.findCreationTime(catalog.getSnapshot(), table.name()) == 0);
         scrubber = new LogScrubber(endpoint.environment(), store.getLog());
+        upgrader = new ChunkUpgrader(endpoint.environment(), store.getLog(), directory);
         member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
         sequencer = new Sequencer(member);
         ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
-        gateway = new SourceGateway(endpoint.environment(), member, sequencer, clockGuard);
+        gateway = new SourceGateway(endpoint.environment(), catalog, member, sequencer, clockGuard);
         coordinator = new StreamCoordinator(member, gateway::isSourceConnected, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
@@ -120,6 +124,10 @@ final class HostedPartition implements Member.Listener {
                 store.getView().analyzeGaps();
             }
             scrubber.poll();
+            // A current member has a durable checkpoint that no longer needs the PauseMigration.
+            if (member.getDiskSpace() == DiskSpace.AMPLE && member.isCurrent()) {
+                upgrader.poll(store.getCommitted().getOutline());
+            }
             gateway.updateIsolation();
             gateway.recordSourceFrames();
             gateway.resumeBacklog();

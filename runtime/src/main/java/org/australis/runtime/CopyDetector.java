@@ -1,6 +1,7 @@
 package org.australis.runtime;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -21,11 +22,16 @@ final class CopyDetector {
 
     private CopyDetector() {}
 
-    /** Adds one of the {@link RestoreMarkers} if the locked {@code dataDirectory} is a copy. A full disk does not prevent the start. */
+    /**
+     * Adds one of the {@link RestoreMarkers} if the locked {@code dataDirectory} is a copy. It writes only empty files.
+     *
+     * @throws UncheckedIOException if this copy or a later one could stay undetected
+     */
     static void recordCopy(Path dataDirectory) {
         Path identityDirectory = dataDirectory.resolve("identity");
         Path markerDirectory = dataDirectory.resolve(RestoreMarkers.DIRECTORY);
         Path temporaryFile = identityDirectory.resolve("identity.tmp");
+        boolean hasValidIdentity = false;
         try {
             Directories.createPrivate(identityDirectory);
             Directories.createPrivate(markerDirectory);
@@ -33,17 +39,25 @@ final class CopyDetector {
             for (Path file : listFiles(identityDirectory)) {
                 if (!file.endsWith(computeIdentity(file))) {
                     LOG.info("The data directory {} has been copied or restored", dataDirectory);
-                    Files.createFile(markerDirectory.resolve(UUID.randomUUID().toString()));
+                    Files.move(file, markerDirectory.resolve(UUID.randomUUID().toString()));
                     DiskSyncer.syncDirectory(markerDirectory);
                 }
-                // A restore in place skips a file that is unchanged, so each start replaces it.
-                Files.delete(file);
             }
+            List<Path> validFiles = listFiles(identityDirectory);
+            hasValidIdentity = !validFiles.isEmpty();
+            // A restore in place skips a file that is unchanged, so each start replaces it.
             Files.createFile(temporaryFile);
             Files.move(temporaryFile, identityDirectory.resolve(computeIdentity(temporaryFile)));
+            for (Path file : validFiles) {
+                Files.delete(file);
+            }
             DiskSyncer.syncDirectory(identityDirectory);
         } catch (IOException exception) {
-            LOG.warn("Cannot check whether {} has been restored: {}", dataDirectory, exception.toString());
+            if (!hasValidIdentity) {
+                throw new UncheckedIOException(
+                        "cannot check whether " + dataDirectory + " has been restored: " + exception, exception);
+            }
+            LOG.warn("Cannot replace the file in {}: {}", identityDirectory, exception.toString());
         }
     }
 

@@ -1,6 +1,7 @@
 package org.australis.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,13 @@ class CopyDetectorTest {
         CopyDetector.recordCopy(renamed);
 
         assertThat(renamed.resolve(RestoreMarkers.DIRECTORY)).isEmptyDirectory();
+    }
+
+    @Test
+    void failedCheckPreventsTheStart() throws IOException {
+        Files.createFile(root.resolve("identity"));
+
+        assertThatThrownBy(() -> CopyDetector.recordCopy(root)).hasMessageContaining("cannot check whether");
     }
 
     @Test

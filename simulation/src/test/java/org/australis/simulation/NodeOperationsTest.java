@@ -1,8 +1,5 @@
 package org.australis.simulation;
 
-import org.australis.testkit.SimulatedDisk;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.BEGINNING;
@@ -16,12 +13,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
+import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
@@ -103,29 +102,33 @@ class NodeOperationsTest {
     }
 
     @Test
-void checkWaitsUntilTheSurvivorHasRepairedItsRecord() {
-ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
-RecordReader reader = script.createQuery("amounts", "regions = 'r2,r3'", "SELECT amount FROM readings");
-List<String> replicas = script.cluster.listReplicas("amounts", -1);
-script.commitSegment(1, 0, 10, new ScriptedCluster.Reading(5, 1));
-script.waitUntilStable(reader, 10);
-script.world.runFor(15 * SECOND);
-SimulatedProcess survivor = script.world.getProcess(replicas.getLast());
-String directory = SimulatedCluster.getRecordDirectory(script.cluster.getCatalog().get(QueryEntry.KIND, "amounts"));
-survivor.getDisk().listFiles().stream().filter(path -> path.startsWith(directory)).forEach(survivor.getEnvironment().storage()::delete);
-script.world.runFor(SECOND);
-// The repair waits for the only intact replica.
-script.world.getProcess(replicas.getFirst()).pause();
-survivor.restart();
-script.world.runFor(2 * SECOND);
+    void checkWaitsUntilTheSurvivorHasRepairedItsRecord() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
+        RecordReader reader = script.createQuery("amounts", "regions = 'r2,r3'", "SELECT amount FROM readings");
+        List<String> replicas = script.cluster.listReplicas("amounts", -1);
+        script.commitSegment(1, 0, 10, new ScriptedCluster.Reading(5, 1));
+        script.waitUntilStable(reader, 10);
+        script.world.runFor(15 * SECOND);
+        SimulatedProcess survivor = script.world.getProcess(replicas.getLast());
+        String directory =
+                SimulatedCluster.getRecordDirectory(script.cluster.getCatalog().get(QueryEntry.KIND, "amounts"));
+        survivor.getDisk().listFiles().stream()
+                .filter(path -> path.startsWith(directory))
+                .forEach(survivor.getEnvironment().storage()::delete);
+        script.world.runFor(SECOND);
+        // The repair waits for the only intact replica.
+        script.world.getProcess(replicas.getFirst()).pause();
+        survivor.restart();
+        script.world.runFor(2 * SECOND);
 
+        assertThat(checkStop(script.cluster, replicas.subList(0, 1)))
+                .anyMatch(reason -> reason.startsWith("fragment amounts"));
+        script.world.getProcess(replicas.getFirst()).resume();
+        waitUntilSafe(script.world, script.cluster, replicas.getFirst());
+    }
 
-assertThat(checkStop(script.cluster, replicas.subList(0, 1))).anyMatch(reason -> reason.startsWith("fragment amounts"));
-script.world.getProcess(replicas.getFirst()).resume();
-waitUntilSafe(script.world, script.cluster, replicas.getFirst());
-}
-
-@Test void checkNamesWhatWouldLoseItsLastCurrentReplica() {
+    @Test
+    void checkNamesWhatWouldLoseItsLastCurrentReplica() {
         ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
         SimulatedCluster cluster = script.cluster;
         RecordReader reader = script.createQuery("amounts", "regions = 'r1,r3'", "SELECT amount FROM readings");

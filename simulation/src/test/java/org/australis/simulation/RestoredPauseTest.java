@@ -17,7 +17,6 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes are restored from a copy in which a stream is paused that was resumed later. */
 class RestoredPauseTest {
@@ -66,7 +65,6 @@ class RestoredPauseTest {
 
     /** Volume snapshots, a reboot and no marker. */
     @Test
-    @ExpectedToFail(value = "N138", withExceptions = AssertionError.class)
     void rowsCanBeSentAgainAfterThoseOfAnotherStream() {
         resumeAndRestore(SimulatedProcess::powerOff);
 
@@ -76,12 +74,28 @@ class RestoredPauseTest {
     @Test
     void statusNamesThePauseUntilItIsRepeated() {
         resumeAndRestore(SimulatedProcess::crash);
+        assertPauseMustBeRepeated();
+    }
+
+    /** The disks equal restored snapshots. A process restart before the partition has a primary must not hide that. */
+    @Test
+    void pauseMustBeRepeatedAfterAllMembersHaveRebooted() {
+        listProcesses().forEach(SimulatedProcess::powerOff);
+        for (SimulatedProcess process : listProcesses()) {
+            process.restart();
+            script.world.runFor(3 * SECOND);
+            process.crash();
+        }
+        restartNodes(SimulatedProcess::crash);
+        assertPauseMustBeRepeated();
+    }
+
+    private void assertPauseMustBeRepeated() {
         for (int second = 0; second < 10; second++) {
             script.sendSecond(1, second);
             script.world.runFor(SECOND);
         }
-        assertThat(listBlockers())
-                .anyMatch(blocker -> blocker.detail().contains("'2' was paused in the restored copy"));
+        assertThat(listBlockers()).anyMatch(blocker -> blocker.detail().contains("'2' was paused before"));
 
         script.cluster.executeSql(PAUSE);
         assertPauseAdvances();
@@ -89,8 +103,16 @@ class RestoredPauseTest {
     }
 
     @Test
-    void pauseAdvancesAfterAPowerLoss() {
-        restartNodes(SimulatedProcess::powerOff);
+    void pauseAdvancesIfOneMemberHasNotRebooted() {
+        listAllButLastMembers().forEach(SimulatedProcess::powerOff);
+        restartNodes(SimulatedProcess::crash);
+        script.commitSegment(1, 0, 10);
+        assertPauseAdvances();
+    }
+
+    @Test
+    void pauseAdvancesAfterARestartOfAllProcesses() {
+        restartNodes(SimulatedProcess::kill);
         script.commitSegment(1, 0, 10);
 
         assertPauseAdvances();
@@ -98,12 +120,7 @@ class RestoredPauseTest {
 
     @Test
     void pauseAdvancesIfOneMemberKeepsItsDisk() {
-        List<String> members = script.cluster.getCatalog().list(PartitionEntry.KIND).stream()
-                .map(partition -> partition.members().getLast())
-                .toList();
-        listProcesses().stream()
-                .filter(process -> !members.contains(process.getName()))
-                .forEach(this::addMarker);
+        listAllButLastMembers().forEach(this::addMarker);
         restartNodes(SimulatedProcess::crash);
         script.commitSegment(1, 0, 10);
 
@@ -125,6 +142,7 @@ class RestoredPauseTest {
         listProcesses().forEach(stopAction);
         listProcesses().forEach(SimulatedProcess::restart);
         script.world.runFor(20 * SECOND);
+        script.cluster.await(script.cluster.getAdmin().releaseCluster());
     }
 
     /** A node reads it at its next start. */
@@ -154,6 +172,15 @@ class RestoredPauseTest {
                 .queries()
                 .getFirst()
                 .blockers();
+    }
+
+    private List<SimulatedProcess> listAllButLastMembers() {
+        List<String> members = script.cluster.getCatalog().list(PartitionEntry.KIND).stream()
+                .map(partition -> partition.members().getLast())
+                .toList();
+        return listProcesses().stream()
+                .filter(process -> !members.contains(process.getName()))
+                .toList();
     }
 
     private List<SimulatedProcess> listProcesses() {

@@ -176,22 +176,22 @@ public final class SimulatedDisk {
     }
 
     /** Returns a backup without files, to be filled by {@link #copyFile}. */
-public SimulatedDisk createEmptyBackup() {
-return new SimulatedDisk(events, random.split());
-}
+    public SimulatedDisk createEmptyBackup() {
+        return new SimulatedDisk(events, random.split());
+    }
 
-/** Copies the current content of a file to {@code target}. It skips a file that no longer exists, as tar does. */
-public void copyFile(String path, SimulatedDisk target) {
-FileContent content = files.get(path);
-if (content != null) {
-FileContent copy = content.copy();
-target.files.put(path, copy);
-target.durableFiles.put(path, copy);
-target.corrupted |= corrupted;
-}
-}
+    /** Copies the current content of a file to {@code target}. It skips a file that no longer exists, as tar does. */
+    public void copyFile(String path, SimulatedDisk target) {
+        FileContent content = files.get(path);
+        if (content != null) {
+            FileContent copy = content.copy();
+            target.files.put(path, copy);
+            target.durableFiles.put(path, copy);
+            target.corrupted |= corrupted;
+        }
+    }
 
-/** {@code crashAction} ends the process after a failed sync. */
+    /** {@code crashAction} ends the process after a failed sync. */
     Storage mount(SimulatedScheduler scheduler, Runnable crashAction) {
         queuedWrites.flushWrites();
         return new MountedStorage(scheduler, crashAction);

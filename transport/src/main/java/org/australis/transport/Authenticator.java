@@ -22,7 +22,7 @@ public final class Authenticator {
     private static final long NO_CATALOG = -1;
     private static final int MAX_FOREIGN_TOKEN_COUNT = 10_000;
 
-    private record Tokens(long catalogVersion, Map<String, Principal> principalsByHash) {}
+    private record Tokens(long catalogVersion, Map<String, Principal> principalsByHash, String nonAdminRefusal) {}
 
     private final @Nullable String nodeTokenHash;
     private volatile Principal initialAdmin;
@@ -31,7 +31,7 @@ public final class Authenticator {
     private final Set<BearerToken> foreignTokens = ConcurrentHashMap.newKeySet();
 
     private @Nullable Supplier<CompletableFuture<?>> synchronizer;
-    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of());
+    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of(), "");
     private volatile Set<String> removedNodes = Set.of();
     private volatile boolean ownNodeRemoved;
 
@@ -61,11 +61,17 @@ public final class Authenticator {
 
     /** Replaces the valid tokens. Call it on the event loop. */
     public void setTokens(long catalogVersion, List<Principal> principals) {
+        setTokens(catalogVersion, principals, "");
+    }
+
+    /** Unless {@code nonAdminRefusal} is empty, a token without the admin role gets UNAVAILABLE with that message. */
+    public void setTokens(long catalogVersion, List<Principal> principals, String nonAdminRefusal) {
         Tokens previous = tokens;
         tokens = new Tokens(
                 catalogVersion,
                 principals.stream()
-                        .collect(Collectors.toMap(Principal::tokenHash, principal -> principal, (first, _) -> first)));
+                        .collect(Collectors.toMap(Principal::tokenHash, principal -> principal, (first, _) -> first)),
+                nonAdminRefusal);
         if (previous.principalsByHash().values().stream().anyMatch(this::isRevoked)) {
             revocationListeners.forEach(Runnable::run);
         }
@@ -117,6 +123,11 @@ public final class Authenticator {
         Tokens current = tokens;
         BearerToken token = BearerToken.parse(tokenText);
         Principal principal = current.principalsByHash().get(token.hash());
+        if (principal != null
+                && principal.role() != Role.ADMIN
+                && !current.nonAdminRefusal().isEmpty()) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, current.nonAdminRefusal());
+        }
         if (principal != null) {
             return principal;
         }

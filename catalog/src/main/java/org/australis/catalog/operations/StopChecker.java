@@ -77,7 +77,8 @@ record StopChecker(
     }
 
     private static boolean hasReached(FragmentStatus survivor, FragmentStatus earlier) {
-        return !survivor.hasUnresolvedDamage() && survivor.stableFrontier() >= earlier.stableFrontier()
+        return !survivor.hasUnresolvedDamage()
+                && survivor.stableFrontier() >= earlier.stableFrontier()
                 && (earlier.state() == FeedState.STALLED
                         || survivor.stableFrontier() == Timestamps.END
                         || (survivor.state() != FeedState.STALLED

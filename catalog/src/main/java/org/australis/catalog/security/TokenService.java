@@ -71,7 +71,7 @@ public final class TokenService {
     private void applyCatalog(CatalogSnapshot snapshot) {
         if (snapshot.getVersion() > 0) {
             endpoint.authenticator()
-                    .setTokens(snapshot.getVersion(), readEntry(snapshot).tokens());
+                    .setTokens(snapshot.getVersion(), readEntry(snapshot).tokens(), catalog.describeRestoreHold());
         }
     }
 

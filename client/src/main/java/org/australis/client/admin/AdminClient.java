@@ -127,6 +127,10 @@ public final class AdminClient {
         return callIdempotent(NodeMethods.FORCE_VOTE, new NodeMethods.VoterRequest(node));
     }
 
+    public CompletableFuture<NodeMethods.ReleaseResponse> releaseCluster() {
+        return callIdempotent(NodeMethods.RELEASE_CLUSTER, new AdminMethods.Ping());
+    }
+
     /** Makes the next call try another node first, after an answer that was stale. */
     public void preferNextNode() {
         Collections.rotate(nodeNames, -1);

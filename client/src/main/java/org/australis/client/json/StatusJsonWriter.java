@@ -48,6 +48,7 @@ public final class StatusJsonWriter {
         generator.writeStartObject();
         generator.writeBooleanField("ready", status.ready());
         generator.writeBooleanField("catalog_available", status.catalogAvailable());
+        generator.writeStringField("restore_hold", status.restoreHold().isEmpty() ? null : status.restoreHold());
         generator.writeObjectField("nodes", status.nodes());
         generator.writeObjectField("links", status.links());
         generator.writeArrayFieldStart("streams");

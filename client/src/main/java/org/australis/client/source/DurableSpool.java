@@ -2,6 +2,7 @@ package org.australis.client.source;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,6 +29,10 @@ final class DurableSpool implements Spool {
     private final NavigableMap<Long, LoggedEntry> writtenEntries = new TreeMap<>();
     private final NavigableMap<Long, LoggedEntry> unwrittenEntries = new TreeMap<>();
     private final Map<String, Long> acknowledgedBoundaries = new TreeMap<>();
+
+    /** For each stream, the entry of an earlier process that has last raised its acknowledged boundary. */
+    private final Map<String, Long> acknowledgedIds = new HashMap<>();
+
     private List<Runnable> syncCallbacks = new ArrayList<>();
     private long nextId;
     private boolean fileStarted;
@@ -44,6 +49,10 @@ final class DurableSpool implements Spool {
 
     List<Entry> listWrittenEntries() {
         return List.copyOf(writtenEntries.values());
+    }
+
+    Map<String, Long> getAcknowledgedBoundaries() {
+        return acknowledgedBoundaries;
     }
 
     /** Returns, for each stream, the latest end of a segment that is acknowledged or written. */
@@ -108,6 +117,12 @@ final class DurableSpool implements Spool {
             }
             case SpoolRecord.Release release -> {
                 writtenEntries.remove(release.id());
+                for (String stream : release.acknowledgedExtent().streams()) {
+                    if (release.acknowledgedExtent().to()
+                            > acknowledgedBoundaries.getOrDefault(stream, Timestamps.BEGINNING)) {
+                        acknowledgedIds.put(stream, release.id());
+                    }
+                }
                 raiseBoundaries(acknowledgedBoundaries, release.acknowledgedExtent());
             }
         }
@@ -201,6 +216,11 @@ final class DurableSpool implements Spool {
         @Override
         public byte[] readRows() {
             return ((SpoolRecord.Addition) SpoolRecord.decode(files.readRecord(getLocation()))).rows();
+        }
+
+        @Override
+        public boolean precedesAcknowledgement() {
+            return extent.streams().stream().allMatch(stream -> id < acknowledgedIds.getOrDefault(stream, 0L));
         }
 
         @Override

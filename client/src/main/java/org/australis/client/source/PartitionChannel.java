@@ -22,6 +22,8 @@ import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends the segments of one region. Each goes to the primary, live ones first, and each live one also to every other
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * is sent because a receipt or a commit is late. See journal/live-copies.md.
  */
 final class PartitionChannel implements MemberConnection.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionChannel.class);
     private static final long LONG_OUTAGE_NANOS = 10 * Timestamps.SECOND;
     /** After a long outage the queries need this long to catch up with live input. See journal/overload-recovery.md. */
     private static final long BACKLOG_DELAY_NANOS = 3 * Timestamps.SECOND;
@@ -58,6 +61,7 @@ final class PartitionChannel implements MemberConnection.Listener {
 
     private @Nullable MemberConnection primary;
     private Term primaryTerm = Term.NONE;
+    private String deferralCause = "";
     private long epoch;
     private long resendNanos;
     private long pausedResendNanos;
@@ -185,14 +189,16 @@ final class PartitionChannel implements MemberConnection.Listener {
         if (segment == null) {
             return;
         }
+        segment.unansweredCount--;
         if (receipt.position() != null) {
+            deferralCause = "";
             requeuePausedSegments(2);
             if (receipt.refusal() == null || receipt.refusal().code() == AustralisException.Code.TRIMMED) {
                 segment.admission.complete(null);
             }
             segment.latestReceiptPosition = receipt.position();
             commitTracker.addSegment(segment, receipt.position(), receipt);
-        } else if (receipt.refusal() != null) {
+        } else if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.UNAVAILABLE) {
             segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
         } else if (!receipt.details().pausedStream().isEmpty()) {
             // The primary has compared the segment with its log. Only later segments can advance the pause past it.
@@ -200,11 +206,20 @@ final class PartitionChannel implements MemberConnection.Listener {
             pausedSegments.add(segment);
             segment.reportPause(receipt.details().pausedStream());
         } else {
-            resendNanos = deferredSegments.isEmpty()
-                    ? endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos()
-                    : resendNanos;
-            deferredSegments.add(segment);
+            if (receipt.refusal() != null
+                    && !deferralCause.equals(receipt.refusal().getMessage())) {
+                deferralCause = String.valueOf(receipt.refusal().getMessage());
+                LOG.warn("The segments of table {} wait: {}", table, deferralCause);
+            }
+            deferSegment(segment);
         }
+    }
+
+    private void deferSegment(PendingSegment segment) {
+        if (deferredSegments.isEmpty()) {
+            resendNanos = endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos();
+        }
+        deferredSegments.add(segment);
     }
 
     private void finishSegment(PendingSegment segment, MemberMessage.Receipt receipt) {
@@ -213,7 +228,13 @@ final class PartitionChannel implements MemberConnection.Listener {
         }
         if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.TRIMMED) {
             // A later transmission decides instead, since it may be logged after a RESUME.
-            if (Objects.equals(receipt.position(), segment.latestReceiptPosition)) {
+            if (!Objects.equals(receipt.position(), segment.latestReceiptPosition)) {
+                return;
+            }
+            if (segment.unansweredCount > 0 && !receipt.details().pausedStream().isEmpty()) {
+                // So may an earlier one. The outcome is final once the pause has ended or has passed the segment.
+                deferSegment(segment);
+            } else {
                 segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
             }
         } else {
@@ -291,6 +312,7 @@ final class PartitionChannel implements MemberConnection.Listener {
         while (!segments.isEmpty() && sender.test(segments.firstEntry().getValue())) {
             PendingSegment segment = segments.pollFirstEntry().getValue();
             segment.latestReceiptPosition = null;
+            segment.unansweredCount++;
             sentSegments.put(segment.id, segment);
         }
     }

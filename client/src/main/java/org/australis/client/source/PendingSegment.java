@@ -31,13 +31,28 @@ final class PendingSegment {
     @Nullable
     LogPosition latestReceiptPosition;
 
+    /** Its transmissions without a receipt. Each of them may still reach a primary. */
+    int unansweredCount;
+
     private final @Nullable PauseHandler pauseHandler;
     private final long originNanos;
     private final Spool.Entry entry;
     private final boolean recovered;
+    private final boolean hasAllRows;
+    private final BoundaryChains.@Nullable Links links;
     private boolean storingRows;
 
-    PendingSegment(long id, Spool.Entry entry, long now, boolean recovered, @Nullable PauseHandler pauseHandler) {
+    /** Without {@code hasAllRows}, it asserts that it has all rows once {@code links} have an acknowledgement. */
+    PendingSegment(
+            long id,
+            Spool.Entry entry,
+            long now,
+            boolean recovered,
+            @Nullable PauseHandler pauseHandler,
+            boolean hasAllRows,
+            BoundaryChains.@Nullable Links links) {
+        this.hasAllRows = hasAllRows;
+        this.links = links;
         this.pauseHandler = pauseHandler;
         this.id = id;
         this.entry = entry;
@@ -67,13 +82,17 @@ final class PendingSegment {
                 extent.to(),
                 live ? originNanos : SourceMessage.NO_ORIGIN,
                 entry.readRows(),
-                pauseHandler != null);
+                pauseHandler != null,
+                hasAllRows || (links != null && links.continuesAcknowledgedSegment()));
     }
 
     /** Acknowledges the segment once the pause handler has stored the rows at the indexes {@code abandonedRows}. */
     void acknowledge(BitSet abandonedRows, @Nullable AustralisException trimmedOutcome, Scheduler scheduler) {
         if (future.isDone() || storingRows) {
             return;
+        }
+        if (links != null) {
+            links.recordAcknowledgement();
         }
         PauseHandler handler = pauseHandler;
         if (handler == null || abandonedRows.isEmpty()) {
@@ -137,13 +156,13 @@ final class PendingSegment {
 
     /**
      * Returns whether a later process should send the segment again after it failed with {@code error}. The stream of a
-     * recovered segment is more likely unknown to a stale node than misspelled.
+     * recovered segment is more likely unknown to a stale node than misspelled, and no program has its rows.
      */
     boolean isRetriable(AustralisException error) {
         return !future.isCancelled()
                 && switch (error.code()) {
                     case INVALID, CONFLICT, LIMIT_EXCEEDED, TRIMMED -> false;
-                    case NOT_FOUND -> recovered;
+                    case NOT_FOUND, RESTORED -> recovered;
                     default -> true;
                 };
     }

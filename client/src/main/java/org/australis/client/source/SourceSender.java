@@ -47,6 +47,8 @@ public final class SourceSender {
     private final @Nullable SourceJournal journal;
     private final Consumer<Hole> holeListener;
     private final @Nullable PauseHandler pauseHandler;
+    private final RowAssertion rowAssertion;
+    private final BoundaryChains chains;
     private final Spool spool;
     private final Scheduler.Timer pollTimer;
     private final Map<String, PartitionChannel> channelsByRegion = new TreeMap<>();
@@ -69,9 +71,12 @@ public final class SourceSender {
         this(endpoint, table, null);
     }
 
-    /** With a {@code journal}, each segment is synced to it before it is sent, and those it holds are sent as backlog. */
+    /**
+     * With a {@code journal}, each segment is synced to it before it is sent, and those it holds are sent as backlog. The
+     * caller keeps its own boundaries, as for {@link RowAssertion#ALWAYS}.
+     */
     public SourceSender(Endpoint endpoint, String table, @Nullable SourceJournal journal) {
-        this(endpoint, table, journal, _ -> {}, null);
+        this(endpoint, table, journal, _ -> {}, null, RowAssertion.ALWAYS);
     }
 
     /** {@code holeListener} gets each hole that precedes an acknowledged segment and that this sender cannot fill. */
@@ -80,7 +85,11 @@ public final class SourceSender {
             String table,
             @Nullable SourceJournal journal,
             Consumer<Hole> holeListener,
-            @Nullable PauseHandler pauseHandler) {
+            @Nullable PauseHandler pauseHandler,
+            RowAssertion rowAssertion) {
+        this.rowAssertion = rowAssertion;
+        chains = new BoundaryChains(
+                journal == null ? Map.of() : journal.getSegmentSpool().getAcknowledgedBoundaries());
         this.holeListener = holeListener;
         this.pauseHandler = pauseHandler;
         this.endpoint = endpoint;
@@ -122,7 +131,7 @@ public final class SourceSender {
 
     /**
      * Sends all rows that {@code streams} have in {@code [from, to)}. The future completes when every ingest member has
-     * synced them, and fails with INVALID, NOT_FOUND, LIMIT_EXCEEDED, CONFLICT, FORBIDDEN or UNAUTHORIZED if they are
+     * synced them, and fails with INVALID, NOT_FOUND, LIMIT_EXCEEDED, CONFLICT, RESTORED, FORBIDDEN or UNAUTHORIZED if they are
      * refused, or with TRIMMED. Cancelling it stops the resending; the segment may still be committed.
      *
      * @param streams of one region
@@ -193,8 +202,11 @@ public final class SourceSender {
     }
 
     private PendingSegment addSegment(Spool.Entry entry, boolean recovered) {
-        PendingSegment segment =
-                new PendingSegment(nextSegmentId++, entry, endpoint.monotonicNanos(), recovered, pauseHandler);
+        boolean hasAllRows = rowAssertion == RowAssertion.ALWAYS || entry.precedesAcknowledgement();
+        BoundaryChains.Links links =
+                hasAllRows || rowAssertion == RowAssertion.NEVER ? null : chains.addSegment(entry.extent());
+        PendingSegment segment = new PendingSegment(
+                nextSegmentId++, entry, endpoint.monotonicNanos(), recovered, pauseHandler, hasAllRows, links);
         pendingSegments.put(segment.id, segment);
         unacknowledgedBytes += entry.length();
         Futures.addCallbacks(segment.future, _ -> removeSegment(segment, null), error -> removeSegment(segment, error));

@@ -4,6 +4,11 @@ package org.australis.client.source;
 interface Spool {
     /** The rows of one segment. */
     interface Entry {
+        /** Returns whether an earlier process has sent a later segment of each of its streams, and has got an acknowledgement. */
+        default boolean precedesAcknowledgement() {
+            return false;
+        }
+
         SegmentExtent extent();
 
         int length();

@@ -250,7 +250,7 @@ final class IngestTarget {
     }
 
     Source openSource(SourceOptions options) {
-        return client.openSource(getTable(), options);
+        return client.openSource(getTable(), options.withAllRows());
     }
 
     private @Nullable StreamDescription findStream(Object value, long readNanos, long timeoutNanos) {

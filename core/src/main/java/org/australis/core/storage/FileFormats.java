@@ -29,8 +29,7 @@ public final class FileFormats {
     public static final FileFormat OVERLAY_SPILL = new FileFormat("AOVL", 3, 1);
 
     /** In version 2, held rows can end with a cursor, and a segment without bytes abandons its span. */
-public static final FileFormat DURABLE_SPOOL = new FileFormat("ADSP", 2, 1);
-
+    public static final FileFormat DURABLE_SPOOL = new FileFormat("ADSP", 2, 1);
 
     public static final FileFormat TEMPORARY_SPOOL = new FileFormat("ASPL", 1);
 

@@ -192,8 +192,8 @@ public final class RecordFile {
             position += RECORD_OVERHEAD_BYTES + payload.length;
         }
         if (position < (hasSyncMarker() ? syncedSize : size())) {
-            throw AustralisException.corrupt(
-                    path + " has a truncated or corrupt record at byte " + position + ", in data that " + (hasSyncMarker() ? "had been" : "may have been") + " synced");
+            throw AustralisException.corrupt(path + " has a truncated or corrupt record at byte " + position
+                    + ", in data that " + (hasSyncMarker() ? "had been" : "may have been") + " synced");
         }
         if (position == getFirstPosition()) {
             rewriteHeader();

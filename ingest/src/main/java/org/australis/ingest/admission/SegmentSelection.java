@@ -35,25 +35,36 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
         BitSet abandonedRows = findAbandonedRows(logged, store.getColumns(), source);
         SegmentRows remainder = removeRows(source, abandonedRows);
         BitSet activeStreams = (BitSet) extent.streams().clone();
-        String pausedStream = "";
-        for (int index : extent.streams().stream().toArray()) {
-            StreamProgress stream = logged.getStream(index);
-            if (stream.getState() == StreamState.PAUSED && !stream.getCoverage().contains(extent.from(), extent.to())) {
-                activeStreams.clear(index);
-                pausedStream = pausedStream.isEmpty() ? stream.getDefinition().name() : pausedStream;
-            }
-        }
+        BitSet pausedStreams = findPausedStreams(logged, extent);
+        activeStreams.andNot(pausedStreams);
         return new SegmentSelection(
                 activeStreams.isEmpty()
                         ? null
                         : remainder.cut(new StreamSpan(activeStreams, extent.from(), extent.to()), store.getColumns()),
                 remainder,
-                new MemberMessage.Details(pausedStream, abandonedRows, hole));
+                new MemberMessage.Details(getFirstName(logged, pausedStreams), abandonedRows, hole));
     }
 
     /** Returns whether the source must send the segment again, also if {@link #segment} is admitted. */
     boolean isDeferred() {
         return !details.pausedStream().isEmpty();
+    }
+
+    /** Returns the paused streams for which {@code extent} has a new span. */
+    static BitSet findPausedStreams(PartitionState logged, LogEntry.Segment extent) {
+        BitSet pausedStreams = new BitSet();
+        extent.streams().stream()
+                .filter(index -> logged.getStream(index).getState() == StreamState.PAUSED
+                        && !logged.getStream(index).getCoverage().contains(extent.from(), extent.to()))
+                .forEach(pausedStreams::set);
+        return pausedStreams;
+    }
+
+    /** Returns the name of the first of {@code streams}, or empty. */
+    static String getFirstName(PartitionState logged, BitSet streams) {
+        return streams.isEmpty()
+                ? ""
+                : logged.getStream(streams.nextSetBit(0)).getDefinition().name();
     }
 
     private static @Nullable Hole findHole(PartitionState logged, LogEntry.Segment extent) {

@@ -1,10 +1,12 @@
 package org.australis.ingest.admission;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Values;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.replication.Member;
@@ -15,6 +17,7 @@ import org.australis.ingest.state.StreamSpan;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.store.SegmentRows;
+import org.australis.protocol.source.SourceMessage;
 import org.jspecify.annotations.Nullable;
 
 /** The primary's rule for segments: the first content logged for a span wins. */
@@ -28,10 +31,12 @@ public final class Sequencer {
     /**
      * Appends those parts of a segment that the log lacks, if the other parts equal the log. Otherwise appends nothing.
      *
-     * @return null; or CONFLICT, or TRIMMED after appending, which hold once the present log is committed; or UNAVAILABLE
+     * @param hasAllRows see {@link SourceMessage.Segment}
+     * @return null; or CONFLICT or RESTORED, or TRIMMED after appending, which hold once the present log is committed; or UNAVAILABLE
      *     to have it sent again
      */
-    public @Nullable AustralisException admit(Primary primary, SegmentRows source, long originNanos) {
+    public @Nullable AustralisException admit(
+            Primary primary, SegmentRows source, boolean hasAllRows, long originNanos) {
         PartitionStore store = member.getStore();
         PartitionState logged = store.getLogged();
         LogEntry.Segment segment = source.segment();
@@ -46,11 +51,41 @@ public final class Sequencer {
                 return refusal;
             }
         }
+        StreamProgress restoredStream = hasAllRows ? null : findRestoredStream(segment);
+        if (restoredStream != null) {
+            return createError(
+                    AustralisException.Code.RESTORED,
+                    segment,
+                    restoredStream,
+                    "all its ingest members were restored or rebooted, so acknowledged rows before "
+                            + Timestamps.format(restoredStream.getRestoreTime())
+                            + " may be lost, and its committed frontier may be too early. Continue at the last boundary that was acknowledged"
+                            + " to this program, or send all rows again, and assert that with \"has_all_rows\": true in the HTTP segment,"
+                            + " open_writer(..., has_all_rows=True) in Python or SourceOptions.withAllRows() in Java. If no rows will be sent again,"
+                            + " an operator can instead run ALTER STREAM "
+                            + Values.quoteText(restoredStream.getDefinition().name()) + " INTO "
+                            + member.getEntry().id().table() + " ABANDON HOLES");
+        }
         for (StreamSpan gap : gaps) {
             SegmentRows piece = source.cut(gap, store.getColumns());
             primary.append(piece.encoded(), piece.rows().findDecodedBatch(), originNanos);
         }
         return outcome;
+    }
+
+    /** Returns a stream for which the segment has a new span before the restore time, or null. */
+    @Nullable
+    StreamProgress findRestoredStream(LogEntry.Segment segment) {
+        BitSet streams = segment.streams();
+        for (int index = streams.nextSetBit(0); index >= 0; index = streams.nextSetBit(index + 1)) {
+            StreamProgress stream = member.getStore().getLogged().getStream(index);
+            if (segment.from() < stream.getRestoreTime()
+                    && !stream.getCoverage()
+                            .contains(segment.from(), Math.min(segment.to(), stream.getRestoreTime()))) {
+                return stream;
+            }
+        }
+        return null;
     }
 
     /** Compares the parts of a segment that the log has. The outcomes are those of {@link #admit}. */
@@ -68,15 +103,13 @@ public final class Sequencer {
         return trimmedOutcome;
     }
 
-    /** Returns whether the local log has no conflict with a segment: no other rows, and no paused stream in a gap. */
-    boolean isAdmissible(SegmentRows source) {
+    /** Returns whether the local log has no conflict with a segment: no other rows, and no gap that {@link #admit} refuses. */
+    boolean isAdmissible(SegmentRows source, boolean hasAllRows) {
         PartitionState logged = member.getStore().getLogged();
         LogEntry.Segment segment = source.segment();
-        return listOverlaps(segment).stream().allMatch(overlap -> compareOverlap(source, overlap) == null)
-                && segment.streams().stream()
-                        .mapToObj(logged::getStream)
-                        .noneMatch(stream -> stream.getState() == StreamState.PAUSED
-                                && !stream.getCoverage().contains(segment.from(), segment.to()));
+        return (hasAllRows || findRestoredStream(segment) == null)
+                && listOverlaps(segment).stream().allMatch(overlap -> compareOverlap(source, overlap) == null)
+                && SegmentSelection.findPausedStreams(logged, segment).isEmpty();
     }
 
     private List<StreamSpan> listOverlaps(LogEntry.Segment segment) {

@@ -7,12 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.australis.catalog.Catalog;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.StreamSets;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
+import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.store.SegmentRows;
 import org.australis.protocol.security.Role;
@@ -31,6 +33,7 @@ public final class SourceGateway {
     private static final Logger LOG = LoggerFactory.getLogger(SourceGateway.class);
     private static final int ANNOUNCED_TERM_COUNT = 8;
 
+    private final Catalog catalog;
     private final Member member;
     private final Sequencer sequencer;
     private final ClockGuard clockGuard;
@@ -48,7 +51,9 @@ public final class SourceGateway {
         private LogPosition announced = LogPosition.NONE;
     }
 
-    public SourceGateway(Environment environment, Member member, Sequencer sequencer, ClockGuard clockGuard) {
+    public SourceGateway(
+            Environment environment, Catalog catalog, Member member, Sequencer sequencer, ClockGuard clockGuard) {
+        this.catalog = catalog;
         this.member = member;
         this.sequencer = sequencer;
         this.clockGuard = clockGuard;
@@ -156,7 +161,10 @@ public final class SourceGateway {
     /** Makes a live segment readable ahead of the log, unless the primary will refuse it as far as this member can tell. */
     void handleCopy(Session session, SourceMessage.Segment message) {
         BitSet streams = findStreams(message);
-        if (streams == null || !member.acceptsOffers() || message.originNanos() == SourceMessage.NO_ORIGIN) {
+        if (streams == null
+                || !member.acceptsOffers()
+                || message.originNanos() == SourceMessage.NO_ORIGIN
+                || !catalog.describeRestoreHold().isEmpty()) {
             return;
         }
         member.recordSourceActivity(streams);
@@ -170,7 +178,7 @@ public final class SourceGateway {
                     ? SegmentSelection.selectPart(store, segment, message.toleratesPause())
                             .segment()
                     : null;
-            if (part != null && sequencer.isAdmissible(part)) {
+            if (part != null && sequencer.isAdmissible(part, message.hasAllRows())) {
                 member.storeOffer(
                         part.encoded(), part.rows().findDecodedBatch(), session.toLocalNanos(message.originNanos()));
             }
@@ -222,6 +230,11 @@ public final class SourceGateway {
         PartitionStore store = member.getStore();
         MemberMessage.Receipt deferral = new MemberMessage.Receipt(message.id(), null, null);
         BitSet streams = findStreams(message);
+        String hold = catalog.describeRestoreHold();
+        if (!hold.isEmpty()) {
+            return new MemberMessage.Receipt(
+                    message.id(), null, new AustralisException(AustralisException.Code.UNAVAILABLE, hold));
+        }
         if (streams == null) {
             return deferral;
         }
@@ -240,30 +253,53 @@ public final class SourceGateway {
         Primary primary = member.getPrimary();
         if (primary != null) {
             SegmentSelection selection = SegmentSelection.selectPart(store, segment, message.toleratesPause());
-            AustralisException refusal = admitSelection(primary, selection, originNanos);
+            AustralisException refusal = admitSelection(primary, selection, message.hasAllRows(), originNanos);
             if ((refusal == null || refusal.code() == AustralisException.Code.TRIMMED) && selection.isDeferred()) {
                 return new MemberMessage.Receipt(message.id(), null, null, selection.details());
             }
             if (refusal == null || refusal.code() != AustralisException.Code.UNAVAILABLE) {
                 return new MemberMessage.Receipt(
-                        message.id(), store.getLogged().getLastPosition(), refusal, selection.details());
+                        message.id(),
+                        store.getLogged().getLastPosition(),
+                        refusal,
+                        describeOutcome(selection, refusal));
             }
         }
-        if (isLive) {
+        if (isLive && (message.hasAllRows() || sequencer.findRestoredStream(segment.segment()) == null)) {
             member.offerSegment(segment.encoded(), originNanos);
         }
         return deferral;
     }
 
+    /** Names the paused stream if that alone is the cause of {@code refusal}, which then ends with a RESUME. */
+    private MemberMessage.Details describeOutcome(SegmentSelection selection, @Nullable AustralisException refusal) {
+        MemberMessage.Details details = selection.details();
+        if (refusal == null || refusal.code() != AustralisException.Code.CONFLICT) {
+            return details;
+        }
+        SegmentRows segment = selection.comparedSegment();
+        PartitionState logged = member.getStore().getLogged();
+        BitSet pausedStreams = SegmentSelection.findPausedStreams(logged, segment.segment());
+        if (pausedStreams.isEmpty()) {
+            return details;
+        }
+        AustralisException overlapOutcome = sequencer.compareOverlaps(segment);
+        return overlapOutcome != null && overlapOutcome.code() == AustralisException.Code.CONFLICT
+                ? details
+                : new MemberMessage.Details(
+                        SegmentSelection.getFirstName(logged, pausedStreams), details.abandonedRows(), details.hole());
+    }
+
     /** A source takes the receipt of a deferred segment as proof that the segment does not contradict the log. */
-    private @Nullable AustralisException admitSelection(Primary primary, SegmentSelection selection, long originNanos) {
+    private @Nullable AustralisException admitSelection(
+            Primary primary, SegmentSelection selection, boolean hasAllRows, long originNanos) {
         AustralisException refusal =
                 selection.isDeferred() ? sequencer.compareOverlaps(selection.comparedSegment()) : null;
         if (refusal != null && refusal.code() != AustralisException.Code.TRIMMED) {
             return refusal;
         }
         SegmentRows part = selection.segment();
-        return part == null ? null : sequencer.admit(primary, part, originNanos);
+        return part == null ? null : sequencer.admit(primary, part, hasAllRows, originNanos);
     }
 
     private MemberMessage.Status createStatus() {

@@ -1,6 +1,5 @@
 package org.australis.ingest.log;
 
-import org.australis.protocol.source.LogOutline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.source.LogOutline;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +36,8 @@ public final class Chunk {
     private final String path;
     private final long firstIndex;
     private final long priorRowsEnd;
-private final int version;
-private ChunkTerms terms = ChunkTerms.createEmpty(ChunkTerms.UNKNOWN_ID);
+    private final int version;
+    private ChunkTerms terms = ChunkTerms.createEmpty(ChunkTerms.UNKNOWN_ID);
     private List<LogEntry> entries = new ArrayList<>();
     private LongArrayList positions = new LongArrayList();
     private @Nullable RecordFile file;
@@ -58,7 +58,7 @@ private ChunkTerms terms = ChunkTerms.createEmpty(ChunkTerms.UNKNOWN_ID);
     private @Nullable BitSet sealedStreams;
 
     private Chunk(Storage storage, String path, int version, long firstIndex, long priorRowsEnd) {
-this.version = version;
+        this.version = version;
         this.storage = storage;
         this.path = path;
         this.firstIndex = firstIndex;
@@ -79,7 +79,7 @@ this.version = version;
     static Chunk create(Storage storage, String path, long firstIndex, long priorRowsEnd, long priorTermId) {
         storage.delete(path);
         Chunk chunk = new Chunk(storage, path, FORMAT.version(), firstIndex, priorRowsEnd);
-chunk.terms = ChunkTerms.createEmpty(priorTermId);
+        chunk.terms = ChunkTerms.createEmpty(priorTermId);
         chunk.file = RecordFile.open(storage, path, FORMAT);
         try {
             chunk.file.append(encodeHeader(firstIndex, priorRowsEnd));
@@ -154,20 +154,20 @@ chunk.terms = ChunkTerms.createEmpty(priorTermId);
     }
 
     int getVersion() {
-return version;
-}
+        return version;
+    }
 
-ChunkTerms getTerms() {
-return terms;
-}
+    ChunkTerms getTerms() {
+        return terms;
+    }
 
-/** Derives the terms from the entries, given the term before the first one. */
-void deriveTerms(long priorTermId) {
-terms = ChunkTerms.createEmpty(priorTermId);
-getEntries().forEach(entry -> terms = terms.appendEntry(entry));
-}
+    /** Derives the terms from the entries, given the term before the first one. */
+    void deriveTerms(long priorTermId) {
+        terms = ChunkTerms.createEmpty(priorTermId);
+        getEntries().forEach(entry -> terms = terms.appendEntry(entry));
+    }
 
-/** Returns a time after every row of this chunk and of all earlier entries. */
+    /** Returns a time after every row of this chunk and of all earlier entries. */
     long computeRowsEnd() {
         return Math.max(priorRowsEnd, computeSummary().getRowsEnd());
     }
@@ -206,8 +206,6 @@ getEntries().forEach(entry -> terms = terms.appendEntry(entry));
     boolean isFromFirstRelease() {
         return !load().hasSyncMarker();
     }
-
-    
 
     private long getByteCount() {
         return load().size();
@@ -270,10 +268,11 @@ getEntries().forEach(entry -> terms = terms.appendEntry(entry));
     }
 
     public void append(EncodedEntry entry) {
-        byte[] payload = new EntryHeader(getEndIndex(), appendedRowsEnd, terms.lastId()).encodePayload(version, entry.bytes());
+        byte[] payload =
+                new EntryHeader(getEndIndex(), appendedRowsEnd, terms.lastId()).encodePayload(version, entry.bytes());
         positions.add(load().append(payload));
         entries.add(entry.entry());
-terms = terms.appendEntry(entry.entry());
+        terms = terms.appendEntry(entry.entry());
         if (entry.entry() instanceof LogEntry.Segment segment) {
             appendedRowsEnd = Math.max(appendedRowsEnd, segment.rowsEnd());
         }
@@ -293,7 +292,7 @@ terms = terms.appendEntry(entry.entry());
         try {
             writer.clear();
             newSummary.write(writer);
-terms.write(writer);
+            terms.write(writer);
             long summaryPosition = target.append(writer.array(), writer.size());
             writer.clear();
             writer.writeByte(INDEX_TAG);
@@ -323,8 +322,8 @@ terms.write(writer);
         sealedStreams = null;
         summary = null;
         appendedRowsEnd = computeRowsEnd();
-deriveTerms(terms.priorId());
-resetScrub();
+        deriveTerms(terms.priorId());
+        resetScrub();
     }
 
     public void sync(Runnable callback) {
@@ -460,25 +459,25 @@ resetScrub();
         indexPosition = trailer.readLong();
         byte[] payload = source.tryRead(trailer.readLong());
         if (payload == null) {
-return false;
-}
-WireReader reader = new WireReader(payload);
-summary = ChunkSummary.read(reader);
-terms = ChunkTerms.read(reader);
-return true;
+            return false;
+        }
+        WireReader reader = new WireReader(payload);
+        summary = ChunkSummary.read(reader);
+        terms = ChunkTerms.read(reader);
+        return true;
     }
 
     /** A backup that reads the file during a truncation gets valid records of two different logs. */
-private void verifyHeader(EntryHeader header) {
-if (entries.isEmpty()) {
-terms = ChunkTerms.createEmpty(header.priorTermId());
-}
-if (header.index() != getEndIndex() || ChunkTerms.areDifferent(header.priorTermId(), terms.lastId())) {
-throw AustralisException.corrupt(path + " has a record of another log in place of entry " + getEndIndex());
-}
-}
+    private void verifyHeader(EntryHeader header) {
+        if (entries.isEmpty()) {
+            terms = ChunkTerms.createEmpty(header.priorTermId());
+        }
+        if (header.index() != getEndIndex() || ChunkTerms.areDifferent(header.priorTermId(), terms.lastId())) {
+            throw AustralisException.corrupt(path + " has a record of another log in place of entry " + getEndIndex());
+        }
+    }
 
-private void scanEntries(RecordFile source) {
+    private void scanEntries(RecordFile source) {
         indexPosition = 0;
         summary = null;
         source.recover((position, payload) -> {
@@ -489,10 +488,10 @@ private void scanEntries(RecordFile source) {
                 indexPosition = position;
             } else {
                 if (EntryHeader.isPresent(payload)) {
-verifyHeader(EntryHeader.read(new WireReader(payload)));
-}
-entries.add(LogEntry.read(new WireReader(EntryHeader.removeHeader(payload))));
-terms = terms.appendEntry(entries.getLast());
+                    verifyHeader(EntryHeader.read(new WireReader(payload)));
+                }
+                entries.add(LogEntry.read(new WireReader(EntryHeader.removeHeader(payload))));
+                terms = terms.appendEntry(entries.getLast());
                 positions.add(position);
             }
         });

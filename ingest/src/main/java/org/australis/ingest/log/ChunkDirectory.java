@@ -1,6 +1,5 @@
 package org.australis.ingest.log;
 
-import org.australis.protocol.source.LogOutline;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.SyncedRange;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.source.LogOutline;
 
 /** The files of one log. */
 final class ChunkDirectory {
@@ -43,12 +43,13 @@ final class ChunkDirectory {
      *
      * @param lastSyncedStart no chunk that begins after this index has an acknowledged entry; 0 if that is unknown
      */
-    List<Chunk> openChunks(LogOutline checkpoint,
+    List<Chunk> openChunks(
+            LogOutline checkpoint,
             long checkpointRowsEnd,
             Predicate<LogEntry.Segment> isInCheckpoint,
             long lastSyncedStart) {
         long checkpointIndex = checkpoint.lastIndex();
-List<Long> starts = new ArrayList<>();
+        List<Long> starts = new ArrayList<>();
         for (String name : storage.list(path)) {
             if (name.endsWith(TEMPORARY_SUFFIX)) {
                 storage.delete(path + "/" + name);
@@ -63,7 +64,8 @@ List<Long> starts = new ArrayList<>();
                 String chunkPath = getChunkPath(firstIndex);
                 boolean isLast = index == starts.size() - 1;
                 try {
-                    chunks.addAll(removeDivergentEntries(Chunk.open(storage, chunkPath, isLast ? 0 : checkpointIndex + 1), checkpoint));
+                    chunks.addAll(removeDivergentEntries(
+                            Chunk.open(storage, chunkPath, isLast ? 0 : checkpointIndex + 1), checkpoint));
                 } catch (AustralisException exception) {
                     if (exception.code() != AustralisException.Code.CORRUPT) {
                         throw exception;
@@ -89,9 +91,9 @@ List<Long> starts = new ArrayList<>();
                     adoptRuns(runs).forEach(run -> chunks.addAll(removeDivergentEntries(run, checkpoint)));
                 }
             }
-            
-removeOverlaps(chunks);
-} catch (AustralisException | UncheckedIOException exception) {
+
+            removeOverlaps(chunks);
+        } catch (AustralisException | UncheckedIOException exception) {
             chunks.forEach(Chunk::unload);
             throw exception;
         }
@@ -99,56 +101,58 @@ removeOverlaps(chunks);
     }
 
     /**
- * Returns the part of {@code chunk} that agrees with {@code checkpoint}. A backup may have copied the chunk before its
- * uncommitted entries were truncated, and the checkpoint after that.
- */
-private List<Chunk> removeDivergentEntries(Chunk chunk, LogOutline checkpoint) {
-long divergenceIndex = findDivergence(chunk, checkpoint);
-if (divergenceIndex == chunk.getEndIndex()) {
-return List.of(chunk);
-}
-SpanSet divergentIndexes = new SpanSet();
-divergentIndexes.add(divergenceIndex, Long.MAX_VALUE);
-AustralisException cause = AustralisException.corrupt(
-"its entries from index " + divergenceIndex + " on are not those that the checkpoint has committed");
-try {
-return splitChunk(chunk, cause, divergentIndexes);
-} finally {
-chunk.unload();
-}
-}
+     * Returns the part of {@code chunk} that agrees with {@code checkpoint}. A backup may have copied the chunk before its
+     * uncommitted entries were truncated, and the checkpoint after that.
+     */
+    private List<Chunk> removeDivergentEntries(Chunk chunk, LogOutline checkpoint) {
+        long divergenceIndex = findDivergence(chunk, checkpoint);
+        if (divergenceIndex == chunk.getEndIndex()) {
+            return List.of(chunk);
+        }
+        SpanSet divergentIndexes = new SpanSet();
+        divergentIndexes.add(divergenceIndex, Long.MAX_VALUE);
+        AustralisException cause = AustralisException.corrupt(
+                "its entries from index " + divergenceIndex + " on are not those that the checkpoint has committed");
+        try {
+            return splitChunk(chunk, cause, divergentIndexes);
+        } finally {
+            chunk.unload();
+        }
+    }
 
-/** Returns the first index at which {@code chunk} contradicts the terms of {@code checkpoint}, or its end index. */
-private static long findDivergence(Chunk chunk, LogOutline checkpoint) {
-long firstIndex = chunk.getFirstIndex();
-long endIndex = chunk.getEndIndex();
-if (firstIndex > checkpoint.lastIndex() + 1) {
-return endIndex;
-}
-long termId = ChunkTerms.computeId(checkpoint, firstIndex - 1);
-if (ChunkTerms.areDifferent(chunk.getTerms().priorId(), termId)) {
-return firstIndex;
-}
-// A chunk without stored terms is loaded only if a term begins in it.
-long lastId = chunk.getTerms().lastId() == ChunkTerms.UNKNOWN_ID ? termId : chunk.getTerms().lastId();
-boolean wasLoaded = chunk.isLoaded();
-if (!wasLoaded && lastId == ChunkTerms.computeId(checkpoint, endIndex - 1)) {
-return endIndex;
-}
-List<LogEntry> entries = chunk.getEntries();
-if (!wasLoaded) {
-chunk.unload();
-}
-for (long index = firstIndex; index < Math.min(endIndex, checkpoint.lastIndex() + 1); index++) {
-termId = ChunkTerms.computeNextId(termId, entries.get((int) (index - firstIndex)));
-if (termId != ChunkTerms.computeId(checkpoint, index)) {
-return index;
-}
-}
-return endIndex;
-}
+    /** Returns the first index at which {@code chunk} contradicts the terms of {@code checkpoint}, or its end index. */
+    private static long findDivergence(Chunk chunk, LogOutline checkpoint) {
+        long firstIndex = chunk.getFirstIndex();
+        long endIndex = chunk.getEndIndex();
+        if (firstIndex > checkpoint.lastIndex() + 1) {
+            return endIndex;
+        }
+        long termId = ChunkTerms.computeId(checkpoint, firstIndex - 1);
+        if (ChunkTerms.areDifferent(chunk.getTerms().priorId(), termId)) {
+            return firstIndex;
+        }
+        // A chunk without stored terms is loaded only if a term begins in it.
+        long lastId = chunk.getTerms().lastId() == ChunkTerms.UNKNOWN_ID
+                ? termId
+                : chunk.getTerms().lastId();
+        boolean wasLoaded = chunk.isLoaded();
+        if (!wasLoaded && lastId == ChunkTerms.computeId(checkpoint, endIndex - 1)) {
+            return endIndex;
+        }
+        List<LogEntry> entries = chunk.getEntries();
+        if (!wasLoaded) {
+            chunk.unload();
+        }
+        for (long index = firstIndex; index < Math.min(endIndex, checkpoint.lastIndex() + 1); index++) {
+            termId = ChunkTerms.computeNextId(termId, entries.get((int) (index - firstIndex)));
+            if (termId != ChunkTerms.computeId(checkpoint, index)) {
+                return index;
+            }
+        }
+        return endIndex;
+    }
 
-/**
+    /**
      * Replaces each chunk that overlaps later ones by those of its entries that fill their gaps. It is from a backup, or was
      * trimmed before a power loss. It never extends the log, since its last entries may have been truncated since.
      */
@@ -196,8 +200,8 @@ return endIndex;
         RecordFile.quarantineFile(
                 storage,
                 chunk.getPath(),
-                AustralisException.corrupt(
-                        "the entry before index " + chunk.getFirstIndex() + " is missing or has another term, and no checkpoint covers it"),
+                AustralisException.corrupt("the entry before index " + chunk.getFirstIndex()
+                        + " is missing or has another term, and no checkpoint covers it"),
                 syncTracker.get());
     }
 

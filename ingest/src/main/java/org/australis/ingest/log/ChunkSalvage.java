@@ -31,8 +31,8 @@ final class ChunkSalvage {
     /** A time after every row before {@link #nextIndex}. */
     private long rowsEnd;
 
-/** The term of the entry before {@link #nextIndex}. */
-private long termId = ChunkTerms.UNKNOWN_ID;
+    /** The term of the entry before {@link #nextIndex}. */
+    private long termId = ChunkTerms.UNKNOWN_ID;
 
     /**
      * Prepares the copying.
@@ -115,7 +115,7 @@ private long termId = ChunkTerms.UNKNOWN_ID;
             byte[] payload = tryRead(position);
             if (payload == null) {
                 position = skipDamage(position, maxRowsEnd);
-termId = ChunkTerms.UNKNOWN_ID;
+                termId = ChunkTerms.UNKNOWN_ID;
                 continue;
             }
             if (EntryHeader.isPresent(payload)) {
@@ -130,19 +130,19 @@ termId = ChunkTerms.UNKNOWN_ID;
     }
 
     /** Learns the term from the record of the next entry. Returns false if that record continues another log. */
-private boolean tryAdoptHeader(byte[] payload) {
-if (!EntryHeader.isPresent(payload)) {
-return true;
-}
-EntryHeader header = EntryHeader.read(new WireReader(payload));
-if (termId == ChunkTerms.UNKNOWN_ID && header.priorTermId() != termId) {
-termId = header.priorTermId();
-currentRun = null;
-}
-return header.index() == nextIndex && !ChunkTerms.areDifferent(header.priorTermId(), termId);
-}
+    private boolean tryAdoptHeader(byte[] payload) {
+        if (!EntryHeader.isPresent(payload)) {
+            return true;
+        }
+        EntryHeader header = EntryHeader.read(new WireReader(payload));
+        if (termId == ChunkTerms.UNKNOWN_ID && header.priorTermId() != termId) {
+            termId = header.priorTermId();
+            currentRun = null;
+        }
+        return header.index() == nextIndex && !ChunkTerms.areDifferent(header.priorTermId(), termId);
+    }
 
-/** Advances {@link #nextIndex} to the next intact entry. Returns its position, or the file's size if the copying ends. */
+    /** Advances {@link #nextIndex} to the next intact entry. Returns its position, or the file's size if the copying ends. */
     private long skipDamage(long damagePosition, long maxRowsEnd) {
         long position = damagePosition + source.readRecordSize(damagePosition);
         byte[] payload = source.tryRead(position);
@@ -233,7 +233,8 @@ return header.index() == nextIndex && !ChunkTerms.areDifferent(header.priorTermI
     private boolean isSummary(byte[] payload) {
         WireReader reader = new WireReader(payload);
         try {
-            return ChunkSummary.read(reader).entryCount() == nextIndex - sourceFirstIndex && (reader.remaining() == 0 || reader.remaining() == ChunkTerms.BYTES);
+            return ChunkSummary.read(reader).entryCount() == nextIndex - sourceFirstIndex
+                    && (reader.remaining() == 0 || reader.remaining() == ChunkTerms.BYTES);
         } catch (AustralisException _) {
             return false;
         }
@@ -250,13 +251,13 @@ return header.index() == nextIndex && !ChunkTerms.areDifferent(header.priorTermI
         } else {
             if (currentRun == null) {
                 currentRun = Chunk.create(storage, targetPaths.apply(nextIndex), nextIndex, rowsEnd, termId);
-runs.add(currentRun);
+                runs.add(currentRun);
             }
             currentRun.append(entry);
         }
         nextIndex++;
-termId = ChunkTerms.computeNextId(termId, entry.entry());
-if (entry.entry() instanceof LogEntry.Segment segment) {
+        termId = ChunkTerms.computeNextId(termId, entry.entry());
+        if (entry.entry() instanceof LogEntry.Segment segment) {
             rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
         }
     }

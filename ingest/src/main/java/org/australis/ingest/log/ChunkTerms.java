@@ -1,9 +1,10 @@
 package org.australis.ingest.log;
 
-import org.australis.protocol.source.LogOutline;
-import org.australis.protocol.source.Term;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.source.LogOutline;
+import org.australis.protocol.source.Term;
+
 /**
  * The terms around consecutive entries, as 64-bit ids. One process writes all entries of a term, so two logs that have
  * the same term at one index are equal up to that index. See journal/restored-copies.md.

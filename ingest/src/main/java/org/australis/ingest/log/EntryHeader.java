@@ -33,13 +33,14 @@ record EntryHeader(long index, long priorRowsEnd, long priorTermId) {
         if (getByteCount(tag) == 0) {
             throw AustralisException.corrupt("the record does not begin with the tag of an entry header");
         }
-        return new EntryHeader(reader.readLong(), reader.readLong(), tag == TAG ? reader.readLong() : ChunkTerms.UNKNOWN_ID);
+        return new EntryHeader(
+                reader.readLong(), reader.readLong(), tag == TAG ? reader.readLong() : ChunkTerms.UNKNOWN_ID);
     }
 
     /** Returns whether unverified bytes begin with a header whose index is in {@code [minIndex, maxIndex]}. */
     static boolean hasIndexIn(WireReader reader, long minIndex, long maxIndex) {
         int payloadBytes = reader.remaining();
-if (payloadBytes == 0 || !isComplete((byte) reader.readByte(), payloadBytes)) {
+        if (payloadBytes == 0 || !isComplete((byte) reader.readByte(), payloadBytes)) {
             return false;
         }
         long index = reader.readLong();

@@ -1,6 +1,5 @@
 package org.australis.ingest.log;
 
-import org.australis.protocol.source.LogOutline;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +18,7 @@ import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.SyncedRange;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.source.LogOutline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,8 @@ public final class EntryLog {
     public EntryLog(
             Environment environment,
             String path,
-            long maxChunkBytes, LogOutline checkpoint,
+            long maxChunkBytes,
+            LogOutline checkpoint,
             long checkpointRowsEnd,
             Predicate<LogEntry.Segment> isInCheckpoint,
             @Nullable String rangeDirectory) {
@@ -73,24 +74,26 @@ public final class EntryLog {
         directory = new ChunkDirectory(storage, path, groupSync::trackSync);
         SyncedRange storedRange = rangeDirectory == null ? null : new SyncedRange(storage, rangeDirectory);
         long lastSyncedStart = storedRange == null ? 0 : storedRange.getLast();
-        List<Chunk> storedChunks =
-                directory.openChunks(checkpoint, checkpointRowsEnd, isInCheckpoint, lastSyncedStart);
+        List<Chunk> storedChunks = directory.openChunks(checkpoint, checkpointRowsEnd, isInCheckpoint, lastSyncedStart);
         try {
             long nextIndex = checkpoint.lastIndex() + 1;
-long termId = ChunkTerms.computeId(checkpoint, checkpoint.lastIndex());
+            long termId = ChunkTerms.computeId(checkpoint, checkpoint.lastIndex());
             for (Chunk chunk : storedChunks) {
                 boolean isUnacknowledged = lastSyncedStart > 0 && chunk.getFirstIndex() > lastSyncedStart;
-long priorTermId = chunk.getFirstIndex() == nextIndex ? termId : ChunkTerms.computeId(checkpoint, chunk.getFirstIndex() - 1);
-boolean lacksPredecessor = chunk.getFirstIndex() > nextIndex || ChunkTerms.areDifferent(chunk.getTerms().priorId(), priorTermId);
-if (chunk.getEndIndex() == chunk.getFirstIndex() || (lacksPredecessor && isUnacknowledged)) {
+                long priorTermId = chunk.getFirstIndex() == nextIndex
+                        ? termId
+                        : ChunkTerms.computeId(checkpoint, chunk.getFirstIndex() - 1);
+                boolean lacksPredecessor = chunk.getFirstIndex() > nextIndex
+                        || ChunkTerms.areDifferent(chunk.getTerms().priorId(), priorTermId);
+                if (chunk.getEndIndex() == chunk.getFirstIndex() || (lacksPredecessor && isUnacknowledged)) {
                     directory.eraseChunk(chunk, groupSync.trackSync());
                 } else if (lacksPredecessor) {
-directory.quarantineChunk(chunk);
-} else {
-if (chunk.getEndIndex() >= nextIndex && chunk.isLoaded()) {
-chunk.deriveTerms(priorTermId);
-termId = chunk.getTerms().lastId();
-}
+                    directory.quarantineChunk(chunk);
+                } else {
+                    if (chunk.getEndIndex() >= nextIndex && chunk.isLoaded()) {
+                        chunk.deriveTerms(priorTermId);
+                        termId = chunk.getTerms().lastId();
+                    }
                     addRecoveredChunk(chunk);
                     nextIndex = Math.max(nextIndex, chunk.getEndIndex());
                 }
@@ -102,7 +105,9 @@ termId = chunk.getTerms().lastId();
                             Objects.requireNonNull(rangeDirectory),
                             chunks.isEmpty() ? 0 : chunks.lastKey());
             Chunk lastChunk = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
-            if (lastChunk != null && lastChunk.getEndIndex() == nextIndex && lastChunk.getTerms().lastId() == termId) {
+            if (lastChunk != null
+                    && lastChunk.getEndIndex() == nextIndex
+                    && lastChunk.getTerms().lastId() == termId) {
                 activeChunk = lastChunk;
             } else {
                 if (lastChunk != null) {
@@ -205,7 +210,10 @@ termId = chunk.getTerms().lastId();
                 || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
                 || activeChunk.isFull(maxChunkBytes)) {
             sealChunk(activeChunk);
-            activeChunk = createChunk(activeChunk.getEndIndex(), activeChunk.computeRowsEnd(), activeChunk.getTerms().lastId());
+            activeChunk = createChunk(
+                    activeChunk.getEndIndex(),
+                    activeChunk.computeRowsEnd(),
+                    activeChunk.getTerms().lastId());
         }
         activeChunk.append(entry);
         groupSync.setWrittenIndex(getLastIndex());
@@ -241,7 +249,7 @@ termId = chunk.getTerms().lastId();
 
     /** Leaves a gap up to the end of {@code outline}, all of whose rows are before {@code rowsEnd}. */
     public void skipTo(LogOutline outline, long rowsEnd) {
-long index = outline.lastIndex();
+        long index = outline.lastIndex();
         Chunk nextChunk = Chunk.create(storage, directory.getChunkPath(index + 1), index + 1, rowsEnd, outline);
         if (activeChunk.getEntries().isEmpty()) {
             eraseActiveChunk();
@@ -253,9 +261,14 @@ long index = outline.lastIndex();
         updateBounds();
     }
 
-    /** Moves a sealed, synced and unloaded chunk of another path into a gap, and calls back when that is done. */
+    /** Moves a sealed, synced and unloaded chunk of another path into a gap, or over one with the same entries, and calls back when that is done. */
     public void adoptChunk(Chunk source, Runnable callback) {
         String path = directory.getChunkPath(source.getFirstIndex());
+        Chunk replacedChunk = chunks.get(source.getFirstIndex());
+        if (replacedChunk != null) {
+            loadedChunks.remove(replacedChunk);
+            replacedChunk.unload();
+        }
         storage.rename(source.getPath(), path, callback);
         chunks.put(source.getFirstIndex(), Chunk.open(storage, path, Long.MAX_VALUE));
         updateBounds();
@@ -489,7 +502,7 @@ long index = outline.lastIndex();
 
     private Chunk createChunk(long firstIndex, long priorRowsEnd, long priorTermId) {
         Chunk chunk = Chunk.create(storage, directory.getChunkPath(firstIndex), firstIndex, priorRowsEnd, priorTermId);
-chunks.put(firstIndex, chunk);
+        chunks.put(firstIndex, chunk);
         return chunk;
     }
 

@@ -22,7 +22,8 @@ public sealed interface LogEntry {
         STREAM_CREATION,
         PAUSE_CHANGE,
         FENCE,
-        RESTORE
+        RESTORE,
+        RESTORE_TIME_CHANGE
     }
 
     void write(WireWriter writer);
@@ -35,6 +36,7 @@ public sealed interface LogEntry {
             case PAUSE_CHANGE -> new PauseChange(StreamSets.read(reader), reader.readBoolean());
             case FENCE -> new Fence(reader.readVarLong());
             case RESTORE -> new Restore(reader.readLong());
+            case RESTORE_TIME_CHANGE -> new RestoreTimeChange(StreamSets.read(reader), reader.readLong());
         };
     }
 
@@ -180,6 +182,16 @@ public sealed interface LogEntry {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.RESTORE);
+            writer.writeLong(time);
+        }
+    }
+
+    /** Spans of {@code streams} before {@code time} may be lost. {@code Timestamps.BEGINNING} says that none will be sent again. */
+    record RestoreTimeChange(BitSet streams, long time) implements LogEntry {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.RESTORE_TIME_CHANGE);
+            StreamSets.write(writer, streams);
             writer.writeLong(time);
         }
     }

@@ -35,7 +35,7 @@ final class Backup {
         this.store = replica.store;
         this.session = session;
         this.lead = lead;
-        store.truncateAfter(commonIndex);
+        replica.truncateAfter(commonIndex);
         if (commonIndex < lead.commitIndex() && !lead.newcomer()) {
             replica.setConfirmationNeeded(true);
         }
@@ -90,7 +90,8 @@ final class Backup {
         if (isEstablished()) {
             // The primary has seen no other process of this node in its term, so this process has counted.
             replica.markTrusted();
-            replica.clearRestored();
+            replica.markCurrent();
+            replica.recordAcknowledgement(Math.max(acknowledgedIndex, commit.index()));
         }
     }
 
@@ -101,6 +102,7 @@ final class Backup {
                 && replica.endpoint.monotonicNanos() < installDeadlineNanos;
         if (following && !closed && index > acknowledgedIndex && !installing && replica.isEligible()) {
             acknowledgedIndex = index;
+            replica.recordAcknowledgement(index);
             session.send(new PeerMessage.Acknowledge(lead.round(), index, queueNanos)::write);
         }
     }

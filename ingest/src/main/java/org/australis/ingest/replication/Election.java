@@ -127,7 +127,7 @@ final class Election {
                 statuses.values().stream().map(Probes.Status::promisedTerm).reduce(Term.NONE, Term::max));
         replica.owner.promiseTerm(term);
         if (TakeoverRule.isLogComplete(replica.getEntry(), self, Map.of(self, replica.createStatus(false)))) {
-            replica.owner.startTerm(term);
+            startTerm(term, statuses);
         } else {
             probeNodes(statuses.keySet(), term, sealedStatuses -> finishSealing(term, sealedStatuses));
         }
@@ -136,19 +136,18 @@ final class Election {
     private void finishSealing(Term term, Map<String, Probes.Status> statuses) {
         if (statuses.values().stream().noneMatch(status -> status.promisedTerm().isAfter(term))
                 && TakeoverRule.isLogComplete(replica.getEntry(), self, statuses)) {
-            if (statuses.values().stream().anyMatch(this::hasCurrentDisk)) {
-                replica.clearRestored();
-            }
-            replica.owner.startTerm(term);
+            startTerm(term, statuses);
         }
     }
 
-    /** A holder that lacks committed entries has an empty disk or was evicted. */
-    private boolean hasCurrentDisk(Probes.Status status) {
-        return !status.restored()
-                && !status.damaged()
-                && status.lastPosition().index()
-                        >= Math.max(1, replica.store.getCommitted().getLastIndex());
+    private void startTerm(Term term, Map<String, Probes.Status> statuses) {
+        if (TakeoverRule.hasCurrentWitnesses(
+                replica.getEntry(), replica.store.getLogged().getLastPosition(), statuses)) {
+            replica.markCurrent();
+        } else {
+            replica.markUnverified();
+        }
+        replica.owner.startTerm(term);
     }
 
     /** Prefers members to evicted holders, then free disk space, then the home region, then the longest log. */

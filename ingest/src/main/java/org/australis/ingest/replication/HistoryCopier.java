@@ -136,7 +136,12 @@ final class HistoryCopier implements PeerSession.Handler {
         deadlineNanos = replica.getObserverNanos() + messageTimeoutNanos;
         if (message instanceof PeerMessage.HistoryStart start) {
             chunkEndIndex = start.endIndex();
-            chunk = Chunk.create(replica.endpoint.storage(), temporaryPath, start.firstIndex(), start.priorRowsEnd(), replica.store.getCommitted().getOutline());
+            chunk = Chunk.create(
+                    replica.endpoint.storage(),
+                    temporaryPath,
+                    start.firstIndex(),
+                    start.priorRowsEnd(),
+                    replica.store.getCommitted().getOutline());
         } else if (message instanceof PeerMessage.HistoryEntry entry && chunk != null) {
             chunk.append(entry.entry());
             if (chunk.getEndIndex() == chunkEndIndex && replica.isMember()) {

@@ -81,9 +81,8 @@ public final class Member {
         return replica.isMember();
     }
 
-    /** Returns whether this copy is from a backup, and has not taken part in a commit since. */
-    public boolean isRestored() {
-        return replica.isRestored();
+    public CopyState getCopyState() {
+        return replica.getCopyState();
     }
 
     /** Returns whether this node is one of {@link PartitionEntry#standbys}, and has the disk space for that. */
@@ -215,7 +214,6 @@ public final class Member {
     /** Runs the timeouts. Call it once per heartbeat interval. */
     public void poll() {
         replica.measureDiskSpace();
-        replica.recordCommitIndex();
         replica.syncMonitor.updateLag(peers.findMinSyncNanos(), replica.endpoint.monotonicNanos());
         if (replica.syncMonitor.isOutdated(peers.findMaxLagNanos(), replica.endpoint.monotonicNanos())) {
             replica.flush(() -> {});
@@ -454,7 +452,6 @@ public final class Member {
         public void commit(long index) {
             if (index > replica.store.getCommitted().getLastIndex()) {
                 replica.store.commit(index);
-                replica.recordCommitIndex();
                 listener.onCommit();
             }
         }

@@ -3,10 +3,12 @@ package org.australis.ingest.replication;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -40,17 +42,13 @@ public final class Primary {
         this.term = term;
         boolean firstTermOfEpoch =
                 replica.store.getLogged().getLastPosition().term().epoch() < term.epoch();
+        if (replica.store.getLog().getLastIndex() == 0) {
+            replica.markCurrent();
+        }
+        replica.recordAcknowledgement(replica.store.getLog().getLastIndex());
         append(new LogEntry.TermStart(term));
-        if (replica.isRestored()) {
-            LOG.warn(
-                    "Partition {} continues from a restored copy. Its paused streams wait for PAUSE or RESUME",
-                    replica.getEntry().id());
-            append(LogEntry.Restore.createAt(
-                    replica.endpoint.environment().clock().wallNanos(),
-                    replica.catalog
-                            .getSnapshot()
-                            .get(TableEntry.KIND, replica.getEntry().id().table())
-                            .definition()));
+        if (replica.getCopyState() != CopyState.CURRENT) {
+            appendRestore();
         }
         List<PartitionEntry.ReplicaSet> predecessors = replica.getEntry().predecessors();
         for (String member : replica.getEntry().members()) {
@@ -123,6 +121,21 @@ public final class Primary {
         commitWaiters.forEach(waiter -> waiter.future().completeExceptionally(error));
     }
 
+    /** Only a known restore also applies to later streams, since it may have lost their creation. */
+    private void appendRestore() {
+        PartitionId id = replica.getEntry().id();
+        LOG.warn("No holder of {} can prove that its disk is current. Its paused streams wait for PAUSE or RESUME", id);
+        LogEntry.Restore restore = LogEntry.Restore.createAt(
+                replica.endpoint.environment().clock().wallNanos(),
+                replica.catalog.getSnapshot().get(TableEntry.KIND, id.table()).definition());
+        BitSet streams = new BitSet();
+        streams.set(0, replica.store.getLogged().getStreams().size());
+        append(
+                replica.getCopyState() == CopyState.RESTORED
+                        ? restore
+                        : new LogEntry.RestoreTimeChange(streams, restore.time()));
+    }
+
     /**
      * An acknowledgement of the confirmation shows that the backup held its promise while all others held theirs. Without
      * that, members that lose their disks in turn can each acknowledge two rival terms. See journal/ingest-model.md.
@@ -153,7 +166,8 @@ public final class Primary {
                 || index <= replica.store.getCommitted().getLastIndex()) {
             return;
         }
-        replica.clearRestored();
+        replica.markCurrent();
+        replica.recordAcknowledgement(index);
         replica.owner.commit(index);
         backups.forEach(BackupLink::announceCommit);
         while (!commitWaiters.isEmpty() && commitWaiters.getFirst().index() <= index) {

@@ -35,7 +35,7 @@ public final class Probes {
      * @param overriddenEpoch an operator has declared that the log holds every entry committed up to this epoch, or 0
      * @param eligible false while the node may have forgotten a later epoch
      * @param damaged whether the node has found damage in synced entries, and has not been repaired since
-     * @param restored whether the copy is from a backup, and has not been compared with a current one
+     * @param current whether the copy is {@link CopyState#CURRENT}
      * @param hasPrimary whether the node is the primary or hears from one
      * @param hasDemand whether sources or an operator are waiting at the node
      * @param diskStalled whether the syncs of a member have stopped while another's advance, or the disk test has failed
@@ -48,7 +48,7 @@ public final class Probes {
             long overriddenEpoch,
             boolean eligible,
             boolean damaged,
-            boolean restored,
+            boolean current,
             boolean hasPrimary,
             boolean hasDemand,
             boolean diskFull,
@@ -67,7 +67,7 @@ public final class Probes {
                     overriddenEpoch,
                     eligible,
                     damaged,
-                    restored,
+                    current,
                     hasPrimary,
                     hasDemand,
                     diskFull,

@@ -21,6 +21,7 @@ import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
+import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
@@ -81,7 +82,8 @@ final class Replica {
 
     private final EpochGuard epochGuard;
     private final SnapshotFile file;
-    private final CommitMemory commitMemory;
+    private final PositionMemory positionMemory;
+    private CopyState copyState;
     private Membership membership;
     private DiskSpace diskSpace = DiskSpace.AMPLE;
     private boolean trusted;
@@ -120,12 +122,19 @@ final class Replica {
         setEntry(entry.supersedes(membership.entry()) ? entry : membership.entry());
 
         // A backup may have copied the membership file before the log.
-setPromisedTerm(Term.max(getPromisedTerm(), last.term()));
-commitMemory = new CommitMemory(endpoint.environment(), entry.id(), directory);
+        setPromisedTerm(Term.max(getPromisedTerm(), last.term()));
+        LogOutline outline = store.getLogged().getOutline();
+        positionMemory = new PositionMemory(endpoint.environment(), entry.id(), directory, outline);
+        LogPosition acknowledged = positionMemory.getPosition();
         List<String> markers = RestoreMarkers.listMarkers(endpoint.storage());
-        boolean isNewRestore =
-                !getRestoreState().markers().containsAll(markers) || last.index() < commitMemory.getIndex();
-        setRestoreState(new RestoreState(markers, isRestored() || (isNewRestore && last.index() > 0)));
+        boolean isNewRestore = !getRestoreState().markers().containsAll(markers)
+                || (acknowledged != null && !outline.contains(acknowledged));
+        setRestoreState(new RestoreState(markers, getRestoreState().restored() || (isNewRestore && last.index() > 0)));
+        if (getRestoreState().restored()) {
+            copyState = CopyState.RESTORED;
+        } else {
+            copyState = acknowledged == null || isNewRestore ? CopyState.UNVERIFIED : CopyState.CURRENT;
+        }
     }
 
     PartitionEntry getEntry() {
@@ -199,14 +208,24 @@ commitMemory = new CommitMemory(endpoint.environment(), entry.id(), directory);
         }
     }
 
-    /** See {@link RestoreState#restored}. */
-    boolean isRestored() {
-        return getRestoreState().restored();
+    CopyState getCopyState() {
+        return copyState;
     }
 
-    /** Call it once the log is known to hold every committed entry, or a committed {@code LogEntry.Restore}. */
-    void clearRestored() {
-        setRestoreState(new RestoreState(getRestoreState().markers(), false));
+    /** Call it once the log is known to hold every committed entry, or a committed entry that records the possible loss. */
+    void markCurrent() {
+        if (copyState != CopyState.CURRENT) {
+            copyState = CopyState.CURRENT;
+            setRestoreState(new RestoreState(getRestoreState().markers(), false));
+        }
+    }
+
+    /** Call it if the copy leads although a set may have committed entries that it lacks. */
+    void markUnverified() {
+        if (copyState == CopyState.CURRENT) {
+            copyState = CopyState.UNVERIFIED;
+            positionMemory.deletePosition();
+        }
     }
 
     private RestoreState getRestoreState() {
@@ -225,12 +244,20 @@ commitMemory = new CommitMemory(endpoint.environment(), entry.id(), directory);
         }
     }
 
-    /** Updates the boot memory, unless it is the evidence of a restore. */
-    void recordCommitIndex() {
-        if (!isRestored()) {
-            commitMemory.recordIndex(
-                    Math.min(store.getCommitted().getLastIndex(), store.getLog().getSyncedIndex()));
+    /** Call it before the synced entries up to {@code index} count in a commit. */
+    void recordAcknowledgement(long index) {
+        if (copyState == CopyState.CURRENT) {
+            positionMemory.storePosition(store.getLogged().getOutline().getPosition(index));
         }
+    }
+
+    /** Removes the uncommitted entries after {@code index}, which this copy may have acknowledged. */
+    void truncateAfter(long index) {
+        LogPosition acknowledged = positionMemory.getPosition();
+        if (acknowledged != null && acknowledged.index() > index) {
+            recordAcknowledgement(index);
+        }
+        store.truncateAfter(index);
     }
 
     /** Returns whether this process has counted in a commit or has led, and so has lost nothing since. */
@@ -307,7 +334,7 @@ commitMemory = new CommitMemory(endpoint.environment(), entry.id(), directory);
                 endpoint.monotonicNanos() < overrideExpiryNanos ? overriddenEpoch : 0,
                 isEligible(),
                 !store.getUnrepairedFiles().isEmpty(),
-                isRestored(),
+                copyState == CopyState.CURRENT,
                 hasPrimary,
                 hasDemand(),
                 isDiskFull(),

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.protocol.source.LogPosition;
 
 /**
  * The trust rule. A committed entry is on every member of the set that committed it, so one member that has lost
@@ -22,10 +23,7 @@ final class TakeoverRule {
             return false;
         }
         for (PartitionEntry.ReplicaSet set : entry.listReplicaSets()) {
-            List<Probes.Status> witnesses = set.members().stream()
-                    .map(statuses::get)
-                    .filter(status -> status != null && status.lastPosition().compareTo(own.lastPosition()) <= 0)
-                    .toList();
+            List<Probes.Status> witnesses = listWitnesses(set, own.lastPosition(), statuses);
             boolean isOverridden = set.epoch() <= own.overriddenEpoch()
                     && witnesses.size()
                             == set.members().stream()
@@ -39,6 +37,26 @@ final class TakeoverRule {
             }
         }
         return true;
+    }
+
+    /**
+     * Returns whether a log that ends at {@code position} is complete without the assumption that one member of each set has
+     * kept its disk: for each set since its last term, one such member has proved it.
+     */
+    static boolean hasCurrentWitnesses(
+            PartitionEntry entry, LogPosition position, Map<String, Probes.Status> statuses) {
+        return entry.listReplicaSets().stream()
+                .filter(set -> set.epoch() >= position.term().epoch())
+                .allMatch(set -> listWitnesses(set, position, statuses).stream().anyMatch(Probes.Status::current));
+    }
+
+    /** Returns the members of {@code set} whose logs are no more complete than one that ends at {@code position}. */
+    private static List<Probes.Status> listWitnesses(
+            PartitionEntry.ReplicaSet set, LogPosition position, Map<String, Probes.Status> statuses) {
+        return set.members().stream()
+                .map(statuses::get)
+                .filter(status -> status != null && status.lastPosition().compareTo(position) <= 0)
+                .toList();
     }
 
     /**

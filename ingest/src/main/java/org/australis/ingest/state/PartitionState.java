@@ -66,7 +66,7 @@ public final class PartitionState {
             target.writeLong(fence.time());
             StreamSets.write(target, fence.closedStreams());
         });
-        if (lastRestoreTime != Timestamps.BEGINNING) {
+        if (lastRestoreTime != Timestamps.BEGINNING || streams.stream().anyMatch(StreamProgress::isRestored)) {
             streams.forEach(stream -> writer.writeLong(stream.getRestoreTime()));
             writer.writeLong(lastRestoreTime);
         }
@@ -160,6 +160,8 @@ public final class PartitionState {
                 lastRestoreTime = restore.time();
                 streams.forEach(stream -> stream.setRestoreTime(restore.time()));
             }
+            case LogEntry.RestoreTimeChange change ->
+                change.streams().stream().forEach(index -> streams.get(index).setRestoreTime(change.time()));
             case LogEntry.Fence fence ->
                 fences.add(new Fence(fence.membershipVersion(), computeFenceTime(), findStreams(StreamState.CLOSED)));
         }

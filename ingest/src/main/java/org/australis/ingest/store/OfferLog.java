@@ -1,6 +1,5 @@
 package org.australis.ingest.store;
 
-import org.australis.protocol.source.LogOutline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -15,6 +14,7 @@ import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.Coverage;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamSpan;
+import org.australis.protocol.source.LogOutline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,9 @@ final class OfferLog {
     OfferLog(Environment environment, String path, long maxChunkBytes) {
         environment.storage().delete(path);
         rows = new RowLog(
-                environment, new EntryLog(environment, path, maxChunkBytes, LogOutline.EMPTY, Timestamps.BEGINNING, _ -> false, null));
+                environment,
+                new EntryLog(
+                        environment, path, maxChunkBytes, LogOutline.EMPTY, Timestamps.BEGINNING, _ -> false, null));
     }
 
     boolean isEmpty() {

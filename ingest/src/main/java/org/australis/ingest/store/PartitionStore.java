@@ -72,7 +72,8 @@ public final class PartitionStore {
         log = new EntryLog(
                 environment,
                 directory + "/log",
-                maxChunkBytes, committed.getOutline(),
+                maxChunkBytes,
+                committed.getOutline(),
                 committed.getRowsEnd(),
                 committed::containsSegment,
                 directory);

@@ -15,6 +15,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.replication.CopyState;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
 import org.australis.ingest.state.Coverage;
@@ -49,6 +50,11 @@ public final class StreamCoordinator {
         requireCopy(request.includeStreams() ? member.acceptsOffers() : member.isMember());
         long clockTime = member.getClocks().getMedianTime();
         long syncNanos = member.getMaxSyncNanos();
+        // A source may read the frontiers before a primary has logged the restore time.
+        long minRestoreTime = member.getCopyState() == CopyState.CURRENT
+                ? Timestamps.BEGINNING
+                : LogEntry.Restore.createAt(clockTime, store.getColumns().getTable())
+                        .time();
         List<ClusterStatus.StreamStatus> statuses = new ArrayList<>();
         for (int index = 0;
                 request.includeStreams() && index < committed.getStreams().size();
@@ -71,7 +77,7 @@ public final class StreamCoordinator {
                     clockTime,
                     getRefusedTime.applyAsLong(index),
                     stream.getRowsEnd(),
-                    stream.getRestoreTime()));
+                    Math.max(minRestoreTime, stream.getRestoreTime())));
         }
         return CompletableFuture.completedFuture(
                 new StreamMethods.Description(SiteTimes.computeLatest(store.getLogged(), clockTime), statuses));
@@ -99,7 +105,7 @@ public final class StreamCoordinator {
         if (!hasRole || store.getCommitted().getStreams().isEmpty()) {
             throw createUnavailableError("the node has no copy");
         }
-        if (member.isRestored()) {
+        if (member.getCopyState() == CopyState.RESTORED) {
             // A source would take the frontiers for current ones.
             throw createUnavailableError("the node's copy is from a backup, and has not caught up");
         }

@@ -70,7 +70,7 @@ class SegmentSizeTest {
         LongFunction<SegmentRows> validator = to -> SegmentValidator.validate(
                 columns,
                 BitSet.valueOf(new long[] {1}),
-                new SourceMessage.Segment(1, List.of("b"), 0, to, SourceMessage.NO_ORIGIN, encodedRows, false));
+                new SourceMessage.Segment(1, List.of("b"), 0, to, SourceMessage.NO_ORIGIN, encodedRows, false, false));
 
         SegmentRows segment = validator.apply(rowCount);
 
@@ -106,6 +106,7 @@ class SegmentSizeTest {
                         rows.rowCount(),
                         SourceMessage.NO_ORIGIN,
                         BatchCodec.encode(rows),
+                        false,
                         false));
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.ingest.log;
 
-import org.australis.protocol.source.LogOutline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -11,11 +10,11 @@ import java.util.List;
 import org.australis.core.io.Environment;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.RecordFile;
+import org.australis.protocol.source.LogOutline;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unsealed chunk of format version 1, whose records have no {@link EntryHeader}. */
 class ChunkVersionTest {
@@ -70,11 +69,34 @@ class ChunkVersionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N162", withExceptions = AssertionError.class)
-    void entriesAfterSeveralDamagedOnesAreKeptInAnUnsealedChunk() {
+    void entriesAfterSeveralDamagedOnesAreKeptOnceTheChunkIsRewritten() {
+        EntryLog log = openLog();
+        log.append(createEntry(ENTRY_COUNT + 1));
+        new ChunkUpgrader(environment, log, "copy").poll(new LogOutline(List.of(), ENTRY_COUNT + 1));
+        world.runFor(SECOND);
+        for (int index = 1; index <= ENTRY_COUNT; index++) {
+            positions.set(index - 1, log.findRange(index, index + 1, 1).position());
+        }
+        long entriesEnd = positions.getFirst()
+                + log.findRange(1, ENTRY_COUNT + 1, 1 << 20).byteCount();
+        log.sync(log::close);
+        world.runFor(SECOND);
+        // Without its index and summary, the chunk equals an unsealed one.
+        environment.storage().open(PATH).truncate(entriesEnd);
         damageSecondAndThirdEntry();
 
-        assertThat(openLog().getGaps()).containsExactly(new LogGap(2, 4, BEGINNING));
+        EntryLog damagedLog = openLog(ENTRY_COUNT + 1);
+        assertThat(damagedLog.getGaps()).containsExactly(new LogGap(2, 4, BEGINNING));
+        assertThat(damagedLog.readEntry(4).bytes()).isEqualTo(createEntry(4).bytes());
+    }
+
+    /** No stored value gives the index of the last entry. */
+    @Test
+    void damageBeforeTheRewritingLeavesAGapAndAnUnrepairedFile() {
+        damageSecondAndThirdEntry();
+
+        assertThat(openLog().getGaps()).containsExactly(new LogGap(2, ENTRY_COUNT + 1, BEGINNING));
+        assertThat(process.getDisk().listFiles()).contains(PATH + ".unrepaired");
     }
 
     @Test
@@ -127,7 +149,8 @@ class ChunkVersionTest {
         return new EntryLog(
                 environment,
                 "log",
-                1 << 20, new LogOutline(List.of(), checkpointIndex),
+                1 << 20,
+                new LogOutline(List.of(), checkpointIndex),
                 BEGINNING,
                 segment -> segment.to() <= checkpointIndex,
                 null);

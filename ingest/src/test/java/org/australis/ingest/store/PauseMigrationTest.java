@@ -1,6 +1,5 @@
 package org.australis.ingest.store;
 
-import org.australis.protocol.source.LogOutline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -26,6 +25,7 @@ import org.australis.ingest.log.Chunk;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.PartitionState;
+import org.australis.protocol.source.LogOutline;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;

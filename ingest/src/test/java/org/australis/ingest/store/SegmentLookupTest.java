@@ -1,6 +1,5 @@
 package org.australis.ingest.store;
 
-import org.australis.protocol.source.LogOutline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.LogEntry;
+import org.australis.protocol.source.LogOutline;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +17,13 @@ import org.junit.jupiter.api.Test;
 class SegmentLookupTest {
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final EntryLog log = new EntryLog(
-            world.addProcess("node", "region").start(), "log", 16 << 10, LogOutline.EMPTY, Timestamps.BEGINNING, _ -> false, null);
+            world.addProcess("node", "region").start(),
+            "log",
+            16 << 10,
+            LogOutline.EMPTY,
+            Timestamps.BEGINNING,
+            _ -> false,
+            null);
 
     @Test
     void aLookupVisitsOnlyTheSegmentsOfItsStreamsInLoadedAndUnloadedChunks() {

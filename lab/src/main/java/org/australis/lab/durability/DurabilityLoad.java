@@ -62,7 +62,8 @@ public final class DurabilityLoad {
     public void sendRows(Path spoolDirectory, int rowsPerSecond, Duration duration)
             throws IOException, InterruptedException {
         int rowCount = (int) Math.ceilDiv(rowsPerSecond * SEGMENT_NANOS, Timestamps.SECOND);
-        try (Source source = client.openSource(table, SourceOptions.createDurable(spoolDirectory))) {
+        try (Source source = client.openSource(
+                table, SourceOptions.createDurable(spoolDirectory).withAllRows())) {
             long firstIndex = source.getRecovery().boundaries().getOrDefault(STREAM, 0L) / SEGMENT_NANOS;
             messages.accept("starting at segment " + firstIndex + "; recovered "
                     + source.getRecovery().segmentCount() + " unacknowledged segments");

@@ -50,8 +50,9 @@ final class HoleDiagnosis {
                 .map(stream -> new Blocker(
                         input,
                         Blocker.Cause.HOLE,
-                        "stream '" + stream.name() + "' was paused in the restored copy; RESUME it to send its later"
-                                + " rows, or PAUSE it again"));
+                        "stream '" + stream.name()
+                                + "' was paused before its ingest members were all restored or rebooted, so a"
+                                + " RESUME may be lost; RESUME it to send its later rows, or PAUSE it again"));
     }
 
     private static boolean matchesSite(MissingInput input, StreamStatus stream) {

@@ -207,6 +207,7 @@ public final class StatusService {
             return new ClusterStatus(
                     catalog.isAvailable() && topology.isMeasured(),
                     catalog.isAvailable(),
+                    catalog.describeRestoreHold(),
                     nodeStatuses,
                     listLinks(topology),
                     streamStatuses,

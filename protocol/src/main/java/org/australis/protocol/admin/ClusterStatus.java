@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one node can see it. Timestamps are event-time nanoseconds.
  *
  * @param ready whether the catalog is available and the round trips between all regions have been measured
+ * @param restoreHold why a restore makes the answering node refuse input, or empty
  */
 public record ClusterStatus(
         boolean ready,
         boolean catalogAvailable,
+        String restoreHold,
         List<NodeStatus> nodes,
         List<RegionLink> links,
         List<StreamStatus> streams,

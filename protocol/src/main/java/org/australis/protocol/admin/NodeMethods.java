@@ -19,7 +19,14 @@ public final class NodeMethods {
     public static final RpcMethod<VoterRequest, VoterResponse> FORCE_VOTE =
             new RpcMethod<>("force_vote", VoterRequest.class, VoterResponse.class, Permission.ADMIN);
 
+    /** Ends the hold that follows a restore of the catalog. Idempotent. */
+    public static final RpcMethod<AdminMethods.Ping, ReleaseResponse> RELEASE_CLUSTER =
+            new RpcMethod<>("release_cluster", AdminMethods.Ping.class, ReleaseResponse.class, Permission.ADMIN);
+
     private NodeMethods() {}
+
+    /** {@code wasHeld} is false if the call has changed nothing. */
+    public record ReleaseResponse(boolean wasHeld) {}
 
     /** Whether a node may hold replicas. */
     public enum NodeState {

@@ -69,8 +69,8 @@ public sealed interface MemberMessage {
 
     /**
      * The answer to a segment. With a position, the segment is acknowledged, or refused if there is a refusal, once that
-     * position is committed; so a member keeps no state per unacknowledged segment. Without a position, a refusal is
-     * final at once, and otherwise the source must send the segment again.
+     * position is committed; so a member keeps no state per unacknowledged segment. Without a position, a refusal
+     * other than UNAVAILABLE is final at once, and otherwise the source must send the segment again.
      */
     record Receipt(
             long segmentId,

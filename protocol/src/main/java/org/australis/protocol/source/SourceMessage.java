@@ -55,9 +55,17 @@ public sealed interface SourceMessage {
      * @param rows in the form of {@code BatchCodec}, or no bytes to abandon the span
      * @param toleratesPause whether the primary defers new spans of a paused stream and omits the rows of abandoned
      *     spans, instead of refusing the segment
+     * @param hasAllRows whether the source knows that no other rows were ever acknowledged for the span
      */
     record Segment(
-            long id, List<String> streams, long from, long to, long originNanos, byte[] rows, boolean toleratesPause)
+            long id,
+            List<String> streams,
+            long from,
+            long to,
+            long originNanos,
+            byte[] rows,
+            boolean toleratesPause,
+            boolean hasAllRows)
             implements SourceMessage {
         private static final int OVERHEAD_BYTES = 256;
         private static final int STREAM_OVERHEAD_BYTES = 48;
@@ -70,6 +78,7 @@ public sealed interface SourceMessage {
                     reader.readLong(),
                     reader.readLong(),
                     reader.readBytes(),
+                    reader.readBoolean(),
                     reader.readBoolean());
         }
 
@@ -96,6 +105,7 @@ public sealed interface SourceMessage {
             writer.writeLong(originNanos);
             writer.writeBytes(rows);
             writer.writeBoolean(toleratesPause);
+            writer.writeBoolean(hasAllRows);
         }
     }
 

@@ -57,6 +57,15 @@ public record LocalNode(
         }
     }
 
+    /** Throws UNAVAILABLE while a restore makes this node refuse input. */
+    void requireNoRestoreHold() {
+        String hold =
+                process.compute(clusterNode.getCatalog()::describeRestoreHold).join();
+        if (!hold.isEmpty()) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, hold);
+        }
+    }
+
     /** Runs a change for the client of {@code exchange}. It fails if that disconnects, or if the catalog shows a revocation that this node has not received. */
     <T> T runAsPrincipal(HttpExchange exchange, Function<AdminClient, CompletableFuture<T>> change) {
         CallerCheck check = () -> {

@@ -53,10 +53,14 @@ final class RequestParser {
     private int streamNameCount;
 
     /** All rows that {@code streams} have in {@code [from, to)}, as a range of the request's rows. */
-    record Segment(List<String> streams, long from, long to, int firstRow, int rowCount) {}
+    record Segment(List<String> streams, long from, long to, int firstRow, int rowCount, boolean hasAllRows) {}
 
     /** The segments share one batch, because a batch costs over 100 bytes per column. */
     record SegmentRequest(List<Segment> segments, Batch rows) {
+        boolean hasAllRows() {
+            return segments.stream().allMatch(Segment::hasAllRows);
+        }
+
         long estimateBytes() {
             return 2 * rows.estimateBytes()
                     + segments.stream()
@@ -125,6 +129,10 @@ final class RequestParser {
             requireWithinLimit(++segmentCount, MAX_SEGMENT_COUNT, "segments");
             reserveMemory(totalRowCount);
             segments.add(readSegment("segments[" + segments.size() + "]"));
+            if (segments.getLast().hasAllRows() != segments.getFirst().hasAllRows()) {
+                throw AustralisException.invalid("segments[" + (segments.size() - 1)
+                        + "]: 'has_all_rows' must be equal in all segments of a request");
+            }
         }
         return new SegmentRequest(segments, allRows.buildWithTimeColumn(table.timeColumn()));
     }
@@ -135,6 +143,7 @@ final class RequestParser {
         List<String> streams = List.of();
         long from = 0;
         long to = 0;
+        boolean hasAllRows = false;
         Batch rows = Batch.EMPTY;
         for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
             if (!fields.add(field)) {
@@ -146,6 +155,7 @@ final class RequestParser {
                 case "streams" -> streams = readStreamNames(path + ".streams");
                 case "from" -> from = readBoundary(path + ".from: ", Timestamps.BEGINNING);
                 case "to" -> to = readBoundary(path + ".to: ", Timestamps.END);
+                case "has_all_rows" -> hasAllRows = readBoolean(path + ".has_all_rows");
                 case "rows", "columns" -> rows = readBatch(path + ".");
                 default -> throw AustralisException.invalid(path + ": unknown field " + Values.quoteText(field));
             }
@@ -160,7 +170,7 @@ final class RequestParser {
         requireRowsInSpan(path, new Span(from, to), rows);
         int firstRow = allRows.rowCount();
         allRows.appendRange(rows, 0, rows.rowCount());
-        return new Segment(streams, from, to, firstRow, rows.rowCount());
+        return new Segment(streams, from, to, firstRow, rows.rowCount(), hasAllRows);
     }
 
     private void requireRowsInSpan(String path, Span span, Batch rows) {
@@ -175,6 +185,13 @@ final class RequestParser {
                         + " is outside the segment's span " + span);
             }
         }
+    }
+
+    private boolean readBoolean(String path) throws IOException {
+        if (!parser.currentToken().isBoolean()) {
+            throw AustralisException.invalid(path + ": expected true or false");
+        }
+        return parser.getBooleanValue();
     }
 
     private long readBoundary(String errorPrefix, long valueOfNull) throws IOException {

@@ -8,6 +8,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
+import org.australis.client.source.RowAssertion;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
@@ -22,8 +23,10 @@ final class TableHandler {
 
     private final AustralisClient client;
     private final LocalNode node;
-    private final Map<String, Source> sourcesByTable = new ConcurrentHashMap<>();
+    private final Map<SourceKey, Source> sources = new ConcurrentHashMap<>();
     private final Map<String, SegmentMerger> mergersByTable = new ConcurrentHashMap<>();
+
+    private record SourceKey(String table, boolean hasAllRows) {}
 
     /** The body of a successful response. */
     record Acknowledgement(int segmentCount, long rowCount) {}
@@ -35,8 +38,8 @@ final class TableHandler {
 
     /** Validates the whole request before it sends any segment. */
     void ingestSegments(HttpExchange exchange, String table) {
+        node.requireNoRestoreHold();
         TableEntry entry = node.getTableEntry(table);
-        Source source = getSource(entry.definition());
         SegmentRequest request =
                 RequestParser.parseSegments(entry.definition(), exchange.getBody(), exchange::reserveMemory);
         node.authorizeStreams(
@@ -53,7 +56,7 @@ final class TableHandler {
                     "the request has over " + MAX_GROUP_COUNT + " segments after those of one span are merged");
         }
         exchange.reserveMemory(2 * request.estimateBytes() + BYTES_PER_GROUP * groups.size());
-        new SegmentDelivery(source, merger, request).sendGroups(groups);
+        new SegmentDelivery(getSource(entry.definition(), request.hasAllRows()), merger, request).sendGroups(groups);
         exchange.respondWithJson(
                 new Acknowledgement(request.segments().size(), request.rows().rowCount()));
     }
@@ -69,14 +72,17 @@ final class TableHandler {
         exchange.respondWithJson(Map.of("row_count", rows.rowCount()));
     }
 
-    /** All requests share one source per table. The memory reservations of the requests bound what it holds. */
-    private Source getSource(TableDefinition definition) {
-        return sourcesByTable.compute(definition.name(), (name, source) -> {
+    /** All requests share one source per table and value of {@code hasAllRows}. The memory reservations of the requests bound what it holds. */
+    private Source getSource(TableDefinition definition, boolean hasAllRows) {
+        return sources.compute(new SourceKey(definition.name(), hasAllRows), (key, source) -> {
             if (source != null && source.getDefinition().equals(definition)) {
                 return source;
             }
-            Source newSource =
-                    client.openSource(name, new SourceOptions(Long.MAX_VALUE, null).withHoleListener(_ -> {}));
+            Source newSource = client.openSource(
+                    key.table(),
+                    new SourceOptions(Long.MAX_VALUE, null)
+                            .withHoleListener(_ -> {})
+                            .withRowAssertion(hasAllRows ? RowAssertion.ALWAYS : RowAssertion.NEVER));
             if (source != null) {
                 source.close();
             }

@@ -42,7 +42,7 @@ public final class HttpResponses {
             case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
             case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
             case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-            case CONFLICT -> HttpResponseStatus.CONFLICT;
+            case CONFLICT, RESTORED -> HttpResponseStatus.CONFLICT;
             case TRIMMED -> HttpResponseStatus.GONE;
             case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;

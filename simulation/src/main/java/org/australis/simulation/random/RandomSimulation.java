@@ -1,7 +1,5 @@
 package org.australis.simulation.random;
 
-import org.australis.core.config.ClusterConfig;
-import org.australis.simulation.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -14,10 +12,12 @@ import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
+import org.australis.simulation.SimulatedCluster;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.History;
 import org.australis.simulation.invariant.Correction;
@@ -35,14 +35,14 @@ public final class RandomSimulation implements SeededSimulation {
 
     private static final int RESTORES_PER_EPISODE = 3;
 
-private final SimulatedWorld world;
+    private final SimulatedWorld world;
     private final SplittableRandom random;
     private final List<FaultKind> faultKinds;
     private final boolean drawsCapacities;
     private final boolean drawsChains;
     private final List<String> script = new ArrayList<>();
     private boolean hasLatentDamage;
-private boolean drawsBackups;
+    private boolean drawsBackups;
 
     /**
      * Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults.
@@ -63,12 +63,13 @@ private boolean drawsBackups;
     }
 
     /** Makes a {@link FileBackup} of each node run during each episode of faults. Some nodes are then restored in turn. */
-public RandomSimulation enableBackups() {
-drawsBackups = true;
-return this;
-}
+    public RandomSimulation enableBackups() {
+        drawsBackups = true;
+        return this;
+    }
 
-@Override public SimulatedWorld getWorld() {
+    @Override
+    public SimulatedWorld getWorld() {
         return world;
     }
 
@@ -118,12 +119,12 @@ return this;
             FaultInjector injector = new FaultInjector(simulation, topology, randomQueries, random, this::recordStep);
             for (int episode = random.nextInt(1, 4); episode > 0 && !faultKinds.isEmpty(); episode--) {
                 long durationNanos = scheduleEpisode(injector);
-if (drawsBackups && !hasLatentDamage) {
-runBackups(simulation.getCluster(), durationNanos);
-} else {
-world.runFor(durationNanos);
-}
-}
+                if (drawsBackups && !hasLatentDamage) {
+                    runBackups(simulation.getCluster(), durationNanos);
+                } else {
+                    world.runFor(durationNanos);
+                }
+            }
             return simulation.verify();
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError(
@@ -199,22 +200,23 @@ world.runFor(durationNanos);
                 world.schedule(faultNanos, fault.repair());
             });
         }
-        return durationNanos + (erasesDisk || drawsBackups ? Correction.BOUND_NANOS : random.nextInt(8000) * MILLISECOND);
-}
+        return durationNanos
+                + (erasesDisk || drawsBackups ? Correction.BOUND_NANOS : random.nextInt(8000) * MILLISECOND);
+    }
 
-private void runBackups(SimulatedCluster cluster, long episodeNanos) {
-List<FileBackup> backups = new ArrayList<>();
-for (ClusterConfig.Node node : cluster.getConfig().nodes()) {
-long durationNanos = episodeNanos - random.nextLong(Correction.BOUND_NANOS);
-backups.add(new FileBackup(world, world.getProcess(node.name()), random.nextLong(), durationNanos));
-}
-world.runFor(episodeNanos);
-Collections.shuffle(backups, random);
-for (FileBackup backup : backups.subList(0, RESTORES_PER_EPISODE)) {
-recordStep(backup.restoreNode());
-world.runFor(Correction.BOUND_NANOS);
-}
-}
+    private void runBackups(SimulatedCluster cluster, long episodeNanos) {
+        List<FileBackup> backups = new ArrayList<>();
+        for (ClusterConfig.Node node : cluster.getConfig().nodes()) {
+            long durationNanos = episodeNanos - random.nextLong(Correction.BOUND_NANOS);
+            backups.add(new FileBackup(world, world.getProcess(node.name()), random.nextLong(), durationNanos));
+        }
+        world.runFor(episodeNanos);
+        Collections.shuffle(backups, random);
+        for (FileBackup backup : backups.subList(0, RESTORES_PER_EPISODE)) {
+            recordStep(backup.restoreNode());
+            world.runFor(Correction.BOUND_NANOS);
+        }
+    }
 
     private static String describePlacement(CatalogSnapshot catalog) {
         Stream<String> partitions =

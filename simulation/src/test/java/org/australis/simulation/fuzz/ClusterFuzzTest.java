@@ -129,7 +129,8 @@ class ClusterFuzzTest {
                                     (index + 1) * SECOND,
                                     endpoint.monotonicNanos(),
                                     BatchCodec.encode(rows.takeRows()),
-                                    index % 2 == 1)::write));
+                                    index % 2 == 1,
+                                    true)::write));
             for (QueryEntry query : cluster.getCatalog().list(QueryEntry.KIND)) {
                 FeedId feed = new FeedId.Stage(query.id(), query.stages().size() - 1, 0, 0);
                 long now = simulation.getEventTime();

@@ -23,7 +23,6 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordFileRecoveryTest {
     private static final FileFormat FORMAT = new FileFormat("TEST", 1);
@@ -101,7 +100,7 @@ class RecordFileRecoveryTest {
     void fileOfTheFirstReleaseOpensWhole() {
         Storage storage = process.start().storage();
         byte[] bytes = encodeReleasedFile("first", "second");
-storage.open(PATH).append(bytes, 0, bytes.length);
+        storage.open(PATH).append(bytes, 0, bytes.length);
 
         assertThat(recoverRecords()).containsExactly("first", "second");
 
@@ -120,7 +119,6 @@ storage.open(PATH).append(bytes, 0, bytes.length);
     }
 
     @Test
-    
     void truncatedSyncedRecordOfTheFirstReleaseIsDamage() {
         byte[] bytes = encodeReleasedFile("first", "synced");
         Storage.File file = process.start().storage().open(PATH);
