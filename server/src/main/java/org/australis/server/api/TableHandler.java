@@ -40,6 +40,10 @@ final class TableHandler {
     void ingestSegments(HttpExchange exchange, String table) {
         node.requireNoRestoreHold();
         TableEntry entry = node.getTableEntry(table);
+        if (entry.definition().reference()) {
+            throw AustralisException.invalid("'" + entry.definition().name()
+                    + "' is a reference table; load its rows instead of sending segments");
+        }
         SegmentRequest request =
                 RequestParser.parseSegments(entry.definition(), exchange.getBody(), exchange::reserveMemory);
         node.authorizeStreams(
