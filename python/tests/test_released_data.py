@@ -23,7 +23,7 @@ def test_alert_state_of_a_release_triggers_no_alert_again(archive: Path, tmp_pat
     cluster.run_command("cluster", "up", "--regions", "3", "--nodes-per-region", "1", "--wan", "off")
     try:
         # An ingest of standard input also sends the rows in the spool.
-        command = cluster.build_command("ingest", "detections", "--stream", "1", "--close")
+        command = cluster.build_command("ingest", "detections", "--stream", "1", "--from=boundary", "--close")
         subprocess.run(command, input=(tmp_path / "remaining/1.csv").read_bytes(), check=True)
         cluster.run_command("ingest", "detections", tmp_path / "remaining/2.csv", "--close")
         with australis.connect(

@@ -2,11 +2,10 @@ package org.australis.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,16 +16,20 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.connectors.ingest.BoundaryOptions;
-import org.australis.connectors.ingest.FileIdentity;
+import org.australis.connectors.ingest.ContinuityOptions;
 import org.australis.connectors.ingest.Ingest;
 import org.australis.connectors.ingest.IngestOptions;
+import org.australis.connectors.ingest.Pipes;
 import org.australis.connectors.ingest.StreamSelection;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.kafka.KafkaInput;
 import org.australis.connectors.kafka.KafkaSettings;
+import org.australis.connectors.listen.ListenAddress;
 import org.australis.connectors.listen.SocketListener;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.TimestampParser;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,6 +88,28 @@ final class IngestCommand implements Callable<Integer> {
 
     @Option(names = "--resume", description = "Count and skip the rows of committed spans, instead of comparing them.")
     boolean resume;
+
+    @Option(
+            names = "--on-gap",
+            paramLabel = "hold|abandon",
+            description = "Whether a span that no input is known to cover stays a hole or is abandoned. Default:"
+                    + " hold for live input, while files declare it empty.")
+    ContinuityOptions.@Nullable GapPolicy gapPolicy;
+
+    @Option(
+            names = "--on-overlap",
+            paramLabel = "repeat|continue",
+            description = "Whether new input repeats the rows that an earlier one has left in the spool, or"
+                    + " continues after them. Default: stop if it matters.")
+    ContinuityOptions.@Nullable Overlap overlap;
+
+    @Option(
+            names = "--from",
+            paramLabel = "TS|boundary",
+            description = "Declare that the input has every row from TS on, or that none is missing since the"
+                    + " previous input.")
+    @Nullable
+    String from;
 
     @Option(names = "--pace", description = "Replay at event-time speed.")
     boolean pace;
@@ -146,34 +171,25 @@ final class IngestCommand implements Callable<Integer> {
         PrintWriter messages = spec.commandLine().getErr();
         IngestOptions options = createOptions(paths);
         KafkaInput topic = kafka.topic == null ? null : createKafkaInput(kafka.topic, options, messages);
-        List<Input> inputs = follow && !paths.contains(InputFiles.STANDARD_INPUT)
-                ? List.of(Input.fromGrowingFile(paths.getFirst()))
-                : InputFiles.createIngestInputs(paths);
-        FileIdentity followedFile =
-                options.mode() == IngestOptions.Mode.FOLLOWED_FILE ? FileIdentity.readIdentity(paths.getFirst()) : null;
-        // Live input may not repeat the rows that earlier runs have rejected.
-        OpenOption[] rejectsOptions = options.mode() != IngestOptions.Mode.FILES
-                ? new OpenOption[] {StandardOpenOption.CREATE, StandardOpenOption.APPEND}
-                : new OpenOption[0];
+        String tableName = table.toLowerCase(Locale.ROOT);
+        List<Input> inputs = InputFiles.createIngestInputs(paths);
+        Path badRowsFile =
+                options.spoolRoot().resolve(URLEncoder.encode(tableName, StandardCharsets.UTF_8) + ".bad-rows.jsonl");
         try (AustralisClient client = cluster.connect("source");
-                RejectionLog rejections = rejectionOptions.openLog(paths, messages, rejectsOptions)) {
-            Ingest ingest =
-                    new Ingest(client, cluster.readToken(), table.toLowerCase(Locale.ROOT), options, messages::println);
-            requireUsage(
-                    !ingest.isReferenceTable() || (options.streams().isEmpty() && !isEndless() && topic == null),
-                    "'" + table
-                            + "' is a reference table, which is loaded once and takes neither --stream nor --follow,"
-                            + " --listen or --topic");
-            if (topic != null) {
-                ingest.sendFeed(topic, rejections);
-            } else if (listen.address != null) {
-                try (SocketListener listener = listen.bindListener(messages::println)) {
-                    ingest.sendInputs(List.of(listener.toInput()), rejections);
+                RejectionLog rejections = rejectionOptions.openIngestLog(
+                        paths, messages, badRowsFile, options.mode() != IngestOptions.Mode.FILES);
+                Ingest ingest = new Ingest(client, tableName, options, rejections, messages::println)) {
+            switch (options.mode()) {
+                case FILES, REDIRECTED_FILE -> ingest.sendFiles(inputs);
+                case PIPE -> ingest.sendPipe(null);
+                case NAMED_PIPE -> ingest.sendPipe(paths.getFirst());
+                case FOLLOWED_FILE -> ingest.followFile(paths.getFirst());
+                case TOPIC -> ingest.sendTopic(Objects.requireNonNull(topic), describeTopic());
+                case CONNECTIONS, DATAGRAMS -> {
+                    try (SocketListener listener = listen.bindListener(messages::println)) {
+                        ingest.sendSocket(listener);
+                    }
                 }
-            } else if (followedFile != null) {
-                ingest.followFile(paths.getFirst(), followedFile, rejections);
-            } else {
-                ingest.sendInputs(inputs, rejections);
             }
         }
         return 0;
@@ -217,11 +233,14 @@ final class IngestCommand implements Callable<Integer> {
                 layout.collectLayoutOptions(),
                 new StreamSelection(streams, sites, allStreams),
                 selectMode(paths),
-                findInputId(paths),
-                new BoundaryOptions(maxDisorder, maxLag, listen.senderCount),
+                new BoundaryOptions(
+                        maxDisorder == null ? null : maxDisorder.toNanos(),
+                        maxLag == null ? null : maxLag.toNanos(),
+                        listen.senderCount),
+                new ContinuityOptions(gapPolicy, overlap, parseFrom(), "boundary".equals(from), resume),
+                rejectionOptions.policy,
                 Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
                 close ? Timestamps.END : until,
-                resume,
                 Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")),
                 !noSpool && kafka.topic == null,
                 // The name of a table's spool directory has no dot.
@@ -229,29 +248,42 @@ final class IngestCommand implements Callable<Integer> {
                 listBoundaryDirectories());
     }
 
-    private @Nullable String findInputId(List<Path> paths) throws IOException {
-        return switch (selectMode(paths)) {
-            case FILES, UNREPEATABLE -> null;
-            case TOPIC ->
-                "topic '" + kafka.topic + "' of " + kafka.loadSettings().selectValue(kafka.brokers, "bootstrap.servers")
-                        + " in group '" + kafka.loadSettings().selectValue(group, "group.id") + "'";
-            case REPEATABLE, FOLLOWED_FILE -> InputFiles.findInputId(paths.getFirst());
-        };
+    private long parseFrom() {
+        try {
+            return switch (Objects.requireNonNullElse(from, "boundary")) {
+                case "boundary" -> Timestamps.END;
+                case "beginning" -> Timestamps.BEGINNING;
+                case String text -> TimestampParser.parseTimestamp(text);
+            };
+        } catch (AustralisException exception) {
+            throw new ParameterException(spec.commandLine(), "--from: " + exception.getMessage(), exception);
+        }
     }
 
-    private IngestOptions.Mode selectMode(List<Path> paths) {
+    private String describeTopic() throws IOException {
+        KafkaSettings settings = kafka.loadSettings();
+        return "topic '" + kafka.topic + "' of " + settings.selectValue(kafka.brokers, "bootstrap.servers")
+                + " in group '" + settings.selectValue(group, "group.id") + "'";
+    }
+
+    private IngestOptions.Mode selectMode(List<Path> paths) throws IOException {
         if (kafka.topic != null) {
             return IngestOptions.Mode.TOPIC;
         }
         if (listen.address != null) {
-            return IngestOptions.Mode.UNREPEATABLE;
+            return listen.parseAddress().protocol() == ListenAddress.Protocol.UDP
+                    ? IngestOptions.Mode.DATAGRAMS
+                    : IngestOptions.Mode.CONNECTIONS;
         }
-        if (follow && !paths.contains(InputFiles.STANDARD_INPUT) && Files.isRegularFile(paths.getFirst())) {
-            return IngestOptions.Mode.FOLLOWED_FILE;
+        if (paths.contains(InputFiles.STANDARD_INPUT)) {
+            return Pipes.isStandardInputFile() ? IngestOptions.Mode.REDIRECTED_FILE : IngestOptions.Mode.PIPE;
         }
-        return follow || paths.contains(InputFiles.STANDARD_INPUT)
-                ? IngestOptions.Mode.REPEATABLE
-                : IngestOptions.Mode.FILES;
+        if (follow) {
+            return Files.isRegularFile(paths.getFirst())
+                    ? IngestOptions.Mode.FOLLOWED_FILE
+                    : IngestOptions.Mode.NAMED_PIPE;
+        }
+        return IngestOptions.Mode.FILES;
     }
 
     /** The last one is in the user's state directory, for a cluster directory that is read-only. */

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.australis.connectors.listen.ListenAddress;
 import org.australis.connectors.listen.ListenerCredentials;
 import org.australis.connectors.listen.SocketListener;
+import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -15,10 +16,15 @@ final class ListenOptions {
 
     @Option(
             names = "--listen",
-            paramLabel = "[tcp|udp|tls://][HOST:]PORT",
-            description = "Receive lines on a socket. Default: TCP on loopback. Any other host needs tls.")
+            paramLabel = "ADDRESS",
+            description = "Receive lines on unix:PATH, tls://HOST:PORT, tcp://PORT or udp://PORT.")
     @Nullable
     String address;
+
+    @Option(
+            names = "--allow-unauthenticated",
+            description = "Permit tcp:// and udp://, on which any user of this machine can write rows.")
+    boolean allowsUnauthenticated;
 
     @Option(
             names = "--senders",
@@ -38,12 +44,21 @@ final class ListenOptions {
     @Nullable
     Path authority;
 
+    ListenAddress parseAddress() {
+        ListenAddress parsed = ListenAddress.parseAddress(Objects.requireNonNull(address));
+        if (parsed.isUnauthenticated() && !allowsUnauthenticated) {
+            throw AustralisException.invalid(
+                    "--listen " + address
+                            + " would let any user of this machine write rows; use unix:PATH or tls://, or pass --allow-unauthenticated");
+        }
+        return parsed;
+    }
+
     SocketListener bindListener(Consumer<String> messages) {
         ListenerCredentials credentials = certificate == null || key == null || authority == null
                 ? null
                 : new ListenerCredentials(certificate, key, authority);
-        SocketListener listener = SocketListener.bindAddress(
-                ListenAddress.parseAddress(Objects.requireNonNull(address)), credentials, senderCount, messages);
+        SocketListener listener = SocketListener.bindAddress(parseAddress(), credentials, messages);
         messages.accept("listening on " + listener.getUrl());
         return listener;
     }

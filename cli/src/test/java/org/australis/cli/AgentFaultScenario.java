@@ -7,12 +7,16 @@ import static org.australis.cli.SingleNodeFixture.runWithInput;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.server.NodeServer;
 
@@ -23,8 +27,10 @@ import org.australis.server.NodeServer;
 final class AgentFaultScenario implements AutoCloseable {
     private static final int STEP_COUNT = 20;
     private static final int MAX_DELAY_MILLIS = 2400;
+    private static final int MAX_LAG_MILLIS = 700;
     private static final String EXPECTED_ERRORS =
-            "was truncated or replaced|column 'n'|the row is late|is sending to stream";
+            "was truncated or rewritten|cannot listen|created again|no longer has the records|topic '\\w+' does not exist";
+    private static final String BAD_ROW_ERRORS = "column 'n'|the row is late|is sending to stream";
 
     private enum Boundary {
         DISORDER,
@@ -40,6 +46,7 @@ final class AgentFaultScenario implements AutoCloseable {
         PAUSE_STREAM,
         WRITE_BAD_ROW,
         INTERRUPT_PRODUCER,
+        REMOVE_LINES,
         HEAL
     }
 
@@ -57,6 +64,8 @@ final class AgentFaultScenario implements AutoCloseable {
     private final List<ServerSocket> portReservations = new ArrayList<>();
     private final StringBuilder trace = new StringBuilder();
     private boolean skipsBadRows;
+    private final boolean abandonsGaps;
+    private boolean mayHaveGap;
     private boolean isNodeStopped;
     private boolean isStreamPaused;
     private long latestMillis = Instant.parse(SingleNodeFixture.formatTime(0)).toEpochMilli();
@@ -70,6 +79,8 @@ final class AgentFaultScenario implements AutoCloseable {
         boundary = Boundary.values()[faultRandom.nextInt(Boundary.values().length)];
         namesStreams = faultRandom.nextBoolean();
         skipsBadRows = faultRandom.nextBoolean() || boundary == Boundary.CLOCK;
+        abandonsGaps = faultRandom.nextBoolean();
+        mayHaveGap = !input.isReplayable();
         rejectsFile = SingleNodeFixture.directory.resolve(table + ".rejects");
     }
 
@@ -78,6 +89,9 @@ final class AgentFaultScenario implements AutoCloseable {
                 CREATE TABLE %1$s (ts TIMESTAMP(6), id INT NOT NULL, n INT, tag VARCHAR) WITH (stream_column = 'id');
                 CREATE STREAM '1' INTO %1$s; CREATE STREAM '2' INTO %1$s;
                 CREATE QUERY %1$s_rows WITH (replicas = 1) AS SELECT tag FROM %1$s""".formatted(table));
+        // The first input of a stream has no predecessor, so a sender must not lose rows before it.
+        startAgent();
+        agents.getFirst().waitForOutput(input.isReplayable() ? "" : "listening on|rows read");
         runStep(Step.HEAL);
         for (int index = 0; index < STEP_COUNT; index++) {
             writeRows(1 + faultRandom.nextInt(12), true);
@@ -85,18 +99,36 @@ final class AgentFaultScenario implements AutoCloseable {
             runStep(Step.values()[faultRandom.nextInt(Step.values().length)]);
             superviseAgents();
         }
-        if (input.isReplayable()) {
-            audit.requireTags(readableTags);
-        }
+        audit.endRequiredRows();
         runStep(Step.HEAL);
         killAllAgents();
-        trace.append(runWithInput("", "ingest", table, "--all-streams", "--close")
+        trace.append(runWithInput("", "ingest", table, "--all-streams", "--close", "--rejects=" + rejectsFile)
                 .assertSuccess()
                 .errors());
-        List<String> storedTags = new ArrayList<>(RowAudit.readTags(spoolRoot.resolve(table + ".rejected.jsonl")));
-        storedTags.addAll(RowAudit.readTags(spoolRoot.resolve(table + ".abandoned.jsonl")));
+        List<String> storedTags = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(spoolRoot, table + ".*.jsonl")) {
+            for (Path file : files) {
+                storedTags.addAll(RowAudit.readTags(file));
+                trace.append(file + ": " + RowAudit.readTags(file) + "\n");
+            }
+        }
+        List<StreamStatus> statuses = SingleNodeFixture.listStatuses(table);
+        trace.append(statuses + "\n" + RowAudit.readText(rejectsFile));
+        if (!mayHaveGap) {
+            assertThat(statuses)
+                    .as("input that can always be resumed")
+                    .allMatch(status -> status.listHoles().isEmpty()
+                            && (status.name().equals("2")
+                                    || status.abandonedSpans().isEmpty()));
+        }
+        statuses.stream()
+                .filter(status -> !status.listHoles().isEmpty())
+                .forEach(status -> executeSql("ALTER STREAM '" + status.name() + "' INTO " + table + " CLOSE"));
         audit.assertExactlyOnce(
-                RowAudit.findTags(SingleNodeFixture.readRecord(table)), storedTags, RowAudit.readTags(rejectsFile));
+                RowAudit.findTags(SingleNodeFixture.readRecord(table)),
+                storedTags,
+                RowAudit.readTags(rejectsFile),
+                statuses);
     }
 
     /** Returns the steps, the rows and the output of the ended agents. */
@@ -133,15 +165,25 @@ final class AgentFaultScenario implements AutoCloseable {
             case WRITE_BAD_ROW -> writeRows(1, false);
             case INTERRUPT_PRODUCER -> {
                 if (input.interruptProducer()) {
+                    mayHaveGap = true;
                     readableTags.clear();
+                }
+            }
+            case REMOVE_LINES -> {
+                if (input.removeLines()) {
+                    readableTags.clear();
+                    mayHaveGap = true;
                 }
             }
             case HEAL -> healAndWaitForRecord();
         }
     }
 
-    /** Ends all faults, and writes further rows until the record is stable beyond the earlier ones. */
+    /** Ends all faults, and writes further rows until each stream is committed beyond the earlier ones. */
     private void healAndWaitForRecord() throws Exception {
+        if (input.isReplayable()) {
+            audit.requireTags(readableTags);
+        }
         startNode();
         if (agents.size() > 1) {
             killAgent(agents.getFirst());
@@ -155,18 +197,13 @@ final class AgentFaultScenario implements AutoCloseable {
         }
         Instant until = Instant.ofEpochMilli(
                 Math.max(latestMillis, boundary == Boundary.CLOCK ? System.currentTimeMillis() : 0) + 1);
-        FutureTask<CommandResult> subscription =
-                new FutureTask<>(() -> runCommand("subscribe", table + "_rows", "--stable-only", "--until", until));
-        Thread.ofPlatform().daemon().start(subscription);
-        try {
-            while (!subscription.isDone()) {
-                superviseAgents();
-                writeRows(2, true);
-                Thread.sleep(100);
-            }
-            subscription.get().assertSuccess();
-        } finally {
-            subscription.cancel(true);
+        while (SingleNodeFixture.listStatuses(table).stream()
+                        .filter(status -> status.findLastBoundary() >= Timestamps.fromInstant(until))
+                        .count()
+                < 2) {
+            superviseAgents();
+            writeRows(2, true);
+            Thread.sleep(100);
         }
     }
 
@@ -178,18 +215,22 @@ final class AgentFaultScenario implements AutoCloseable {
                     ? System.currentTimeMillis()
                     : latestMillis + 100L * rowRandom.nextInt(4);
             long timeMillis = Math.max(markerMillis, latestMillis - 100L * rowRandom.nextInt(10));
-            String tag = audit.createTag(isValid);
+            int stream = 1 + rowRandom.nextInt(2);
+            String tag = audit.createTag(isValid, String.valueOf(stream), Instant.ofEpochMilli(timeMillis));
             readableTags.add(tag);
             lines.add("{\"ts\":\"%s\",\"id\":%d,\"n\":%s,\"tag\":\"%s\"}"
-                    .formatted(
-                            Instant.ofEpochMilli(timeMillis), 1 + rowRandom.nextInt(2), isValid ? "1" : "\"x\"", tag));
+                    .formatted(Instant.ofEpochMilli(timeMillis), stream, isValid ? "1" : "\"x\"", tag));
             if (boundary == Boundary.MARKER && rowRandom.nextInt(6) == 0) {
                 markerMillis = latestMillis;
                 lines.add(AgentInput.MARKER + " " + Instant.ofEpochMilli(markerMillis));
             }
         }
         lines.forEach(line -> trace.append(line).append('\n'));
-        input.writeLines(lines, agents);
+        input.writeLines(lines);
+        if (boundary == Boundary.CLOCK) {
+            audit.excludeLateRows(
+                    RowAudit.findTags(lines.toString()), Instant.now().minusMillis(MAX_LAG_MILLIS));
+        }
     }
 
     /** Replayable input repeats its bad row, so the restart skips bad rows, as an operator's would. */
@@ -202,8 +243,9 @@ final class AgentFaultScenario implements AutoCloseable {
                         .filter(line -> line.startsWith("error"))
                         .findFirst()
                         .orElse("");
-                assertThat(error).as("the error of an agent").containsPattern(EXPECTED_ERRORS);
-                skipsBadRows |= input.isReplayable() && !error.contains("was truncated or replaced");
+                assertThat(error).as("the error of an agent").containsPattern(EXPECTED_ERRORS + "|" + BAD_ROW_ERRORS);
+                skipsBadRows |= input.isReplayable()
+                        && Pattern.compile(BAD_ROW_ERRORS).matcher(error).find();
             }
         }
         if (agents.isEmpty()) {
@@ -219,8 +261,9 @@ final class AgentFaultScenario implements AutoCloseable {
                 switch (boundary) {
                     case DISORDER -> List.of();
                     case MARKER -> List.of("--marker=" + AgentInput.MARKER);
-                    case CLOCK -> List.of("--max-lag=700ms", "--max-disorder=1s");
+                    case CLOCK -> List.of("--max-lag=" + MAX_LAG_MILLIS + "ms", "--max-disorder=1s");
                 });
+        arguments.add("--on-gap=" + (abandonsGaps ? "abandon" : "hold"));
         if (namesStreams) {
             arguments.add("--all-streams");
         }

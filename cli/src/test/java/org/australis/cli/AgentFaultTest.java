@@ -8,7 +8,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Each valid row that an agent had spooled, or can read again, is in the record or a rejects file exactly once. The
+ * Each row that an agent had spooled, or can read again, is in the record or a file exactly once, and any other may also be in a
+ * span that the status names. The
  * properties {@code agent.firstSeed} and {@code agent.seedCount} select other seeds.
  */
 class AgentFaultTest extends SingleNodeFixture {
@@ -37,7 +38,7 @@ class AgentFaultTest extends SingleNodeFixture {
         AgentInput input = switch (Math.floorMod(seed, 4)) {
             case 0 -> new AgentInput.FollowedFile(directory.resolve(table + ".jsonl"));
             case 1 -> new AgentInput.NamedPipe(directory.resolve(table + ".pipe"));
-            case 2 -> new AgentInput.TcpSender();
+            case 2 -> new AgentInput.SocketSender(directory.resolve(table + ".socket"));
             default -> new AgentInput.Topic(broker, table);
         };
         AgentFaultScenario scenario = new AgentFaultScenario(table, input, seed);

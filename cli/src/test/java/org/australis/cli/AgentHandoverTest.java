@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an agent takes over from its predecessor: the spool, the pipe and the rejections. */
 @Timeout(60)
@@ -70,7 +69,8 @@ class AgentHandoverTest extends SingleNodeFixture {
         }
 
         assertThat(closeAndReadRecord("ahead", "6,1,60")).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,60");
-        assertThat(rejects).content().hasLineCount(2);
+        assertThat(rejects).content().hasLineCount(1);
+        assertThat(directory.resolve("spool/ahead.bad-rows.jsonl")).content().hasLineCount(1);
     }
 
     @Test
@@ -81,7 +81,9 @@ class AgentHandoverTest extends SingleNodeFixture {
                     .assertFailure("line 4");
         }
 
-        assertThat(closeAndReadRecord("resupplied", "1,1,10", "2,1,20")).isEqualTo("1,11,10 1,11,20");
+        runWithInput(formatRows("1,1,10", "2,1,20"), "ingest", "resupplied", "--on-overlap=repeat", "--close")
+                .assertSuccess();
+        assertThat(readRecord("resupplied")).isEqualTo("1,11,10 1,11,20");
         assertThat(directory.resolve("spool/resupplied.rejected.jsonl"))
                 .content()
                 .hasLineCount(1)
@@ -109,25 +111,22 @@ class AgentHandoverTest extends SingleNodeFixture {
                 .hasLineCount(1);
     }
 
-    /** A dangling link or a directory in place of a file makes its write fail, for root too. */
-    @ParameterizedTest
-    @ValueSource(strings = {"streams.v1", "input.v1.json"})
-    void theFirstRowsWaitUntilTheSpoolIsWritable(String filename) throws Exception {
-        String table = filename.replace('.', '_');
-        createTable(table, 1);
-        Path file = writeFile("0,1,x");
-        try (CommandProcess agent = startCommand("ingest", table, file, "--follow", "--on-error=skip")) {
-            agent.waitForOutput("skipped");
+    /** A dangling link in place of a file makes its write fail, for root too. */
+    @Test
+    void theFirstRowsWaitUntilTheSpoolIsWritable() throws Exception {
+        String table = "unwritable";
+        createTable(table, 1, 2);
+        runCommand("sql", "-e", "ALTER STREAM '2' INTO unwritable CLOSE").assertSuccess();
+        Path file = writeFile();
+        try (CommandProcess agent = startCommand("ingest", table, file, "--follow")) {
+            agent.waitForOutput("rows read 0");
             Path obstacle;
             try (DirectoryStream<Path> spools =
                     Files.newDirectoryStream(directory.resolve("spool").resolve(table))) {
-                obstacle = spools.iterator().next().resolve(filename);
+                obstacle = spools.iterator().next().resolve("streams.v1");
             }
-            if (filename.equals("streams.v1")) {
-                Files.createSymbolicLink(obstacle, directory.resolve("absent/file"));
-            } else {
-                Files.createDirectory(obstacle);
-            }
+            Files.delete(obstacle);
+            Files.createSymbolicLink(obstacle, directory.resolve("absent/file"));
             appendText(file, formatTime(1) + ",1,10\n" + formatTime(3) + ",1,30\n");
             assertThat(agent.waitForOutput("error|retrying").group()).isEqualTo("retrying");
             Files.delete(obstacle);
@@ -157,7 +156,7 @@ class AgentHandoverTest extends SingleNodeFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aWaitingAgentRepeatsTheRejectionsOfItsPredecessor(boolean namesStreams) throws Exception {
+    void aWaitingAgentContinuesAfterTheRejectionsOfItsPredecessor(boolean namesStreams) throws Exception {
         String table = "waiting_" + namesStreams;
         createTable(table, 1, 2);
         Path file = writeFile("1,1,10", "1,2,11");
@@ -170,16 +169,22 @@ class AgentHandoverTest extends SingleNodeFixture {
             first.waitForOutput("the row is late");
             first.sendSignal("KILL");
 
-            assertThat(second.waitForOutput("error.*|line 4.*\n").group()).contains("an earlier run has rejected");
+            appendText(file, formatTime(0.7) + ",1,7\n");
+            assertThat(second.waitForOutput("error.*|line 5").group()).isEqualTo("line 5");
         }
+        runWithInput("", "ingest", table, "--all-streams", "--close").assertSuccess();
+        assertThat(readRecord(table)).isEqualTo("1,11,10 2,12,11");
+        assertThat(directory.resolve("spool/" + table + ".bad-rows.jsonl"))
+                .content()
+                .hasLineCount(2);
     }
 
     @Test
-    void theFirstRowsStayInThePipeUntilTheyCanBeSpooled() throws Exception {
+    void theFirstRowsSurviveAKillDuringTheWaitForTheirLock() throws Exception {
         createTable("deferred", 1, 2);
         Path pipe = directory.resolve("deferred.pipe");
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
-        Object[] command = {"ingest", "deferred", pipe, "--follow", "--columns=ts,id,n"};
+        Object[] command = {"ingest", "deferred", pipe, "--follow", "--columns=ts,id,n", "--from=boundary"};
         try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             producer.write(StandardCharsets.UTF_8.encode(formatTime(4) + ",1,40\n"));
             try (CommandProcess _ = startFollowing("deferred", writeFile("1,1,10", "3,1,30"), "--all-streams");
@@ -194,12 +199,11 @@ class AgentHandoverTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N520", withExceptions = AssertionError.class)
     void theFirstRowOfALaterStreamSurvivesAKillDuringTheWaitForItsLock() throws Exception {
         createTable("joining", 1, 2);
         Path pipe = directory.resolve("joining.pipe");
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
-        Object[] command = {"ingest", "joining", pipe, "--follow", "--columns=ts,id,n"};
+        Object[] command = {"ingest", "joining", pipe, "--follow", "--columns=ts,id,n", "--from=boundary"};
         try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             producer.write(StandardCharsets.UTF_8.encode(formatTime(1) + ",1,10\n" + formatTime(3) + ",1,30\n"));
             try (CommandProcess owner = startCommand("ingest", "joining", writeFile("1,2,11", "3,2,31"), "--follow");
@@ -207,7 +211,7 @@ class AgentHandoverTest extends SingleNodeFixture {
                 readRecordUntil("joining", 2);
                 owner.sendSignal("STOP");
                 producer.write(StandardCharsets.UTF_8.encode(formatTime(5) + ",2,51\n"));
-                agent.waitForOutput("waiting until it ends");
+                waitForCapturedText("joining", ",2,51");
             }
             producer.write(StandardCharsets.UTF_8.encode(formatTime(9) + ",1,90\n" + formatTime(9) + ",2,91\n"));
             try (CommandProcess _ = startCommand(command)) {
@@ -217,15 +221,22 @@ class AgentHandoverTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N276", withExceptions = AssertionError.class)
     void aFirstRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams() throws Exception {
         createTable("early_stray", 1, 2);
-        try (CommandProcess owner = startCommand("ingest", "early_stray", writeFile("1,2,11", "9,2,91"), "--follow")) {
+        Path ownerFile = writeFile("1,2,11", "9,2,91");
+        try (CommandProcess owner = startCommand("ingest", "early_stray", ownerFile, "--follow")) {
             owner.waitForOutput("acknowledged 1");
-            try (CommandProcess agent =
-                    startCommand("ingest", "early_stray", writeFile("9,2,92", "8,1,80", "9.5,1,95"), "--follow")) {
+            try (CommandProcess agent = startCommand(
+                    "ingest",
+                    "early_stray",
+                    writeFile("9,2,92", "8,1,80", "9.5,1,95"),
+                    "--follow",
+                    "--on-error=skip")) {
                 assertThat(agent.waitForOutput("waiting until|acknowledged 1").group())
                         .isEqualTo("acknowledged 1");
+                assertThat(directory.resolve("spool/early_stray.bad-rows.jsonl"))
+                        .content()
+                        .contains(",2,92");
             }
         }
     }
@@ -245,9 +256,9 @@ class AgentHandoverTest extends SingleNodeFixture {
             assertThat(agent.readOutput()).contains("line 4, column 'id': another ingest on this machine");
             agent.sendSignal("KILL");
             owner.sendSignal("KILL");
-            try (CommandProcess successor = startCommand("ingest", "stray", file, "--follow", "--on-error=skip")) {
-                assertThat(successor.waitForOutput("error.*|line 4.*\n").group())
-                        .contains("an earlier run has rejected");
+            try (CommandProcess _ = startCommand("ingest", "stray", file, "--follow", "--on-error=skip")) {
+                appendText(file, formatTime(8) + ",1,80\n");
+                assertThat(readRecordUntil("stray", 7)).isEqualTo("1,11,10 2,12,11 1,11,30 1,11,60");
             }
         }
     }

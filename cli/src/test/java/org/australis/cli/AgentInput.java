@@ -2,10 +2,9 @@ package org.australis.cli;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
+import java.net.UnixDomainSocketAddress;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,8 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -28,15 +26,21 @@ interface AgentInput extends Closeable {
     /** Returns whether a restarted agent can read the lines since the last {@link #interruptProducer} that returned true. */
     boolean isReplayable();
 
-    void writeLines(List<String> lines, List<CommandProcess> agents) throws Exception;
+    void writeLines(List<String> lines) throws Exception;
 
     /** Injects the fault that is particular to this input. Returns whether the earlier lines are no longer readable. */
     boolean interruptProducer() throws Exception;
 
-    /** A file, which is rotated. */
+    /** Destroys lines that an agent may not have read. Returns false if this input has no such fault. */
+    default boolean removeLines() throws Exception {
+        return false;
+    }
+
+    /** A file, which is rotated, removed and truncated. */
     final class FollowedFile implements AgentInput {
         private final Path path;
         private int rotationCount;
+        private int removalCount;
 
         FollowedFile(Path path) throws IOException {
             this.path = Files.createFile(path);
@@ -53,15 +57,32 @@ interface AgentInput extends Closeable {
         }
 
         @Override
-        public void writeLines(List<String> lines, List<CommandProcess> agents) throws IOException {
+        public void writeLines(List<String> lines) throws IOException {
             Files.write(path, lines, StandardOpenOption.APPEND);
         }
 
         @Override
         public boolean interruptProducer() throws IOException {
             Files.createLink(Path.of(path + "." + ++rotationCount), path);
-            Files.move(Files.createFile(Path.of(path + ".new")), path, StandardCopyOption.ATOMIC_MOVE);
+            replaceFile();
             return true;
+        }
+
+        @Override
+        public boolean removeLines() throws IOException {
+            for (int number = 1; number <= rotationCount; number++) {
+                Files.deleteIfExists(Path.of(path + "." + number));
+            }
+            if (++removalCount % 2 == 1) {
+                replaceFile();
+            } else {
+                Files.write(path, new byte[0]);
+            }
+            return true;
+        }
+
+        private void replaceFile() throws IOException {
+            Files.move(Files.createFile(Path.of(path + ".new")), path, StandardCopyOption.ATOMIC_MOVE);
         }
 
         @Override
@@ -94,7 +115,7 @@ interface AgentInput extends Closeable {
         }
 
         @Override
-        public void writeLines(List<String> lines, List<CommandProcess> agents) throws IOException {
+        public void writeLines(List<String> lines) throws IOException {
             String text = withheldText + String.join("\n", lines) + "\n";
             int length = text.length() - (splitsLines ? WITHHELD_CHARACTER_COUNT : 0);
             withheldText = text.substring(length);
@@ -113,15 +134,18 @@ interface AgentInput extends Closeable {
         }
     }
 
-    /** A TCP sender, which connects to the newest agent that listens. Lines without a connection are dropped. */
-    final class TcpSender implements AgentInput {
-        private static final Pattern PORT = Pattern.compile("listening on \\S+:(\\d+)\n");
+    /** The sender of a Unix socket. It drops its lines while no agent listens. */
+    final class SocketSender implements AgentInput {
+        private final Path path;
+        private SocketChannel channel;
 
-        private Socket socket = new Socket();
+        SocketSender(Path path) {
+            this.path = path;
+        }
 
         @Override
         public List<String> listArguments() {
-            return List.of("--listen=0");
+            return List.of("--listen=unix:" + path);
         }
 
         @Override
@@ -130,41 +154,36 @@ interface AgentInput extends Closeable {
         }
 
         @Override
-        public void writeLines(List<String> lines, List<CommandProcess> agents) throws IOException {
+        public void writeLines(List<String> lines) throws IOException {
             try {
-                for (CommandProcess agent : agents.reversed()) {
-                    Matcher port = PORT.matcher(agent.readOutput());
-                    if (!socket.isConnected() && port.find() && agent.isAlive()) {
-                        socket.connect(new InetSocketAddress(
-                                InetAddress.getLoopbackAddress(), Integer.parseInt(port.group(1))));
-                    }
-                }
-                socket.getOutputStream().write((String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
+                channel = channel != null ? channel : SocketChannel.open(UnixDomainSocketAddress.of(path));
+                channel.write(StandardCharsets.UTF_8.encode(String.join("\n", lines) + "\n"));
             } catch (IOException _) {
-                interruptProducer();
+                close();
             }
         }
 
         @Override
         public boolean interruptProducer() throws IOException {
-            socket.close();
-            socket = new Socket();
+            close();
             return true;
         }
 
         @Override
         public void close() throws IOException {
-            socket.close();
+            try (SocketChannel _ = channel) {
+                channel = null;
+            }
         }
     }
 
-    /** A topic of two partitions, whose broker is killed and restarted. */
+    /** A topic of two partitions, which is deleted and created again, and whose broker is killed and restarted. */
     final class Topic implements AgentInput {
         private static final int PARTITION_COUNT = 2;
 
         private final KafkaBroker broker;
         private final String name;
-        private final KafkaProducer<String, String> producer;
+        private KafkaProducer<String, String> producer;
 
         Topic(KafkaBroker broker, String name) throws Exception {
             this.broker = broker;
@@ -184,7 +203,7 @@ interface AgentInput extends Closeable {
         }
 
         @Override
-        public void writeLines(List<String> lines, List<CommandProcess> agents) throws Exception {
+        public void writeLines(List<String> lines) throws Exception {
             for (String line : lines) {
                 for (int partition = 0; partition < PARTITION_COUNT; partition++) {
                     if (line.startsWith(MARKER) || Math.floorMod(line.hashCode(), PARTITION_COUNT) == partition) {
@@ -199,6 +218,20 @@ interface AgentInput extends Closeable {
         public boolean interruptProducer() throws Exception {
             broker.crashAndRestart();
             return false;
+        }
+
+        @Override
+        public boolean removeLines() throws Exception {
+            producer.close();
+            try (Admin admin = broker.createAdmin()) {
+                admin.deleteTopics(List.of(name)).all().get();
+                while (admin.listTopics().names().get().contains(name)) {
+                    Thread.sleep(20);
+                }
+            }
+            broker.createTopic(name, PARTITION_COUNT);
+            producer = broker.createProducer(Map.of("linger.ms", "0"));
+            return true;
         }
 
         @Override

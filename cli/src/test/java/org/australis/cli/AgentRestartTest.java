@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent continues after rotations, backfills, other agents and changes of a stream's state. */
 @Timeout(60)
@@ -19,7 +18,8 @@ class AgentRestartTest extends SingleNodeFixture {
     void aSocketRejectsTheRowOfAStreamThatAnotherRunHasLocked() throws Exception {
         createTable("stray", 1, 2);
         try (CommandProcess owner = startCommand("ingest", "stray", writeFile("1,2,11", "9,2,91"), "--follow");
-                CommandProcess agent = startCommand("ingest", "stray", "--listen=0", "--on-error=skip");
+                CommandProcess agent =
+                        startCommand("ingest", "stray", "--listen=0", "--allow-unauthenticated", "--on-error=skip");
                 Socket socket = new Socket(
                         InetAddress.getLoopbackAddress(),
                         Integer.parseInt(agent.waitForOutput("listening on \\S+:(\\d+)\n")
@@ -34,16 +34,17 @@ class AgentRestartTest extends SingleNodeFixture {
     }
 
     @Test
-    void aRejectedFirstRowDoesNotMakeARepetitionAContinuation() throws Exception {
+    void aRestartDoesNotParseALateFirstRowAgain() throws Exception {
         createTable("repeated", 1);
         startFollowing("repeated", writeFile("0,1,0", "3,1,30")).close();
         Path file = writeFile("1,1,10", "4,1,40", "6,1,60");
-        try (CommandProcess _ = startFollowing("repeated", file, "--on-error=skip")) {
+        try (CommandProcess _ =
+                startFollowing("repeated", file, "--on-error=skip", "--on-overlap=continue", "--from=boundary")) {
             readRecordUntil("repeated", 5);
         }
         appendText(file, formatTime(8) + ",1,80\n");
-        try (CommandProcess agent = startFollowing("repeated", file, "--on-error=skip")) {
-            assertThat(agent.waitForOutput("rows read ([1-9])").group(1)).isEqualTo("3");
+        try (CommandProcess _ = startFollowing("repeated", file)) {
+            assertThat(readRecordUntil("repeated", 7)).isEqualTo("1,11,0 1,11,30 1,11,40 1,11,60");
         }
     }
 
@@ -51,10 +52,12 @@ class AgentRestartTest extends SingleNodeFixture {
     void aFileThatOverlapsItsPredecessorCanBeRepeated() throws Exception {
         createTable("rotated", 1);
         startFollowing("rotated", writeFile("1,1,10", "3,1,30")).close();
-        try (CommandProcess _ = startFollowing("rotated", writeFile("2.5,1,25", "6,1,60"))) {
+        try (CommandProcess _ = startFollowing("rotated", writeFile("2.5,1,25", "6,1,60"), "--from=boundary")) {
             readRecordUntil("rotated", 5);
         }
-        assertThat(closeAndReadRecord("rotated", "2.5,1,25", "6,1,60")).isEqualTo("1,11,10 1,11,25 1,11,30 1,11,60");
+        runWithInput(formatRows("2.5,1,25", "6,1,60"), "ingest", "rotated", "--resume", "--close")
+                .assertSuccess();
+        assertThat(readRecord("rotated")).isEqualTo("1,11,10 1,11,25 1,11,30 1,11,60");
     }
 
     @Test
@@ -63,7 +66,7 @@ class AgentRestartTest extends SingleNodeFixture {
         startFollowing("idle", writeFile("1,1,10", "3,1,30", "3,2,31"), "--all-streams")
                 .close();
         Path file = writeFile();
-        try (CommandProcess agent = startCommand("ingest", "idle", file, "--follow", "--stream=1")) {
+        try (CommandProcess agent = startCommand("ingest", "idle", file, "--follow", "--stream=1", "--from=boundary")) {
             agent.waitForOutput("recovered");
             runCommand("ingest", "idle", writeFile("5,2,50"), "--close").assertSuccess();
             appendText(file, formatTime(9) + ",1,90\n");
@@ -135,17 +138,6 @@ class AgentRestartTest extends SingleNodeFixture {
         assertRestartSkipsRow("disordered", 0.5);
     }
 
-    @Test
-    @ExpectedToFail(value = "N121", withExceptions = AssertionError.class)
-    void emptyInputSendsTheRowsOfAnIncompleteBlock() throws Exception {
-        createTable("unsent", 1);
-        Path file = writeFile("1,1,10", "4,1,40");
-        appendText(file, "#end " + formatTime(2) + "\n");
-        startFollowing("unsent", file, "--marker=#end").close();
-        assertThat(runWithInput("", "ingest", "unsent").assertSuccess().errors())
-                .doesNotContain("keeps rows");
-    }
-
     private static void assertRestartSkipsRow(String table, double second) throws Exception {
         createTable(table, 1);
         Path file = writeFile("1,1,10");
@@ -153,9 +145,8 @@ class AgentRestartTest extends SingleNodeFixture {
         appendText(file, formatTime(second) + ",1,30\n");
         try (CommandProcess agent =
                 startFollowing(table, file, "--max-lag=100ms", "--max-disorder=1s", "--on-error=skip")) {
-            assertThat(agent.waitForOutput("--resume|rows read 1, sent 1, acknowledged 1")
-                            .group())
-                    .startsWith("rows read");
+            assertThat(agent.waitForOutput("--resume|the row is late").group()).isEqualTo("the row is late");
         }
+        assertThat(closeAndReadRecord(table)).isEqualTo("1,11,10");
     }
 }

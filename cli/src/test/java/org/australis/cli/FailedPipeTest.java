@@ -12,13 +12,12 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The producer keeps its pipe open while an agent fails and the next one continues. */
 @Timeout(90)
 class FailedPipeTest extends SingleNodeFixture {
     @Test
-    void theBacklogStaysInThePipeWhileASpoolIsAbsent() throws Exception {
+    void theBacklogIsKeptWhileASpoolIsAbsent() throws Exception {
         Path spool = directory.resolve("volume");
         String[] options = {"--columns=ts,id,n", "--spool=" + spool};
         try (FileChannel producer = openPipe("unmounted")) {
@@ -39,7 +38,7 @@ class FailedPipeTest extends SingleNodeFixture {
     }
 
     @Test
-    void aRunningAgentWaitsForTheAbsentSpoolOfAFurtherStream() throws Exception {
+    void theAbsentSpoolOfAFurtherStreamStopsTheAgentWithoutALoss() throws Exception {
         Path spool = directory.resolve("later-volume");
         try (FileChannel producer = openPipe("later")) {
             writeText(producer, formatTime(1) + ",1,10\n" + formatTime(3) + ",1,30\n");
@@ -48,8 +47,11 @@ class FailedPipeTest extends SingleNodeFixture {
                         .close();
                 Path detachedSpool = Files.move(spool, directory.resolve("later-detached"));
                 writeText(producer, formatTime(5) + ",2,51\n" + formatTime(9) + ",1,90\n");
-                assertThat(agent.waitForOutput("error|waiting for it").group()).isEqualTo("waiting for it");
+                assertThat(agent.waitForExit()).isOne();
                 Files.move(detachedSpool, spool);
+            }
+            writeText(producer, formatTime(9) + ",1,91\n" + formatTime(9) + ",2,92\n");
+            try (CommandProcess _ = startAgent("later", "--columns=ts,id,n")) {
 
                 assertThat(readRecordUntil("later", 8)).isEqualTo("1,11,10 2,12,11 1,11,30 2,12,31 2,12,51");
             }
@@ -93,21 +95,6 @@ class FailedPipeTest extends SingleNodeFixture {
     }
 
     @Test
-    void theLinesAfterAnUnclosedQuoteAreRejected() throws Exception {
-        Path rejects = directory.resolve("quoted.jsonl");
-        try (FileChannel producer = openPipe("quoted")) {
-            writeText(
-                    producer,
-                    formatTime(0) + ",1,5\n\"note\n" + formatTime(1) + ",1,10\n#end " + formatTime(2) + "\r\n"
-                            + formatTime(3) + ",1,30\n");
-
-            assertAgentFails("quoted", "--all-streams", "--marker=#end", "--columns=ts,id,n", "--rejects=" + rejects);
-        }
-        assertThat(Files.readString(rejects)).contains("note", ",1,10", ",1,30", "\"line\":5");
-    }
-
-    @Test
-    @ExpectedToFail(value = "N652", withExceptions = AssertionError.class)
     void theValidLinesAfterAnUnclosedQuoteAreKeptWithoutARejectsFile() throws Exception {
         String[] options = {"--all-streams", "--marker=#end", "--columns=ts,id,n"};
         try (FileChannel producer = openPipe("buffered")) {
@@ -116,6 +103,10 @@ class FailedPipeTest extends SingleNodeFixture {
                     formatTime(0) + ",1,5\n\"note\n" + formatTime(1) + ",1,10\n#end " + formatTime(2) + "\n"
                             + formatTime(3) + ",1,30\n");
             assertAgentFails("buffered", options);
+            assertThat(directory.resolve("spool/buffered.bad-rows.jsonl"))
+                    .content()
+                    .hasLineCount(1)
+                    .contains("note");
             writeText(producer, formatTime(5) + ",1,50\n#end " + formatTime(9) + "\n");
 
             try (CommandProcess _ = startAgent("buffered", options)) {
@@ -141,7 +132,8 @@ class FailedPipeTest extends SingleNodeFixture {
                                 "ingest",
                                 table,
                                 directory.resolve(table + ".pipe").toString(),
-                                "--follow"),
+                                "--follow",
+                                "--from=boundary"),
                         Arrays.stream(options))
                 .toArray());
     }

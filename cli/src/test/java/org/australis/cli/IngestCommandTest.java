@@ -59,6 +59,7 @@ class IngestCommandTest extends SingleNodeFixture {
                         "reordered",
                         "--max-disorder",
                         "2s",
+                        "--on-overlap=repeat",
                         "--on-error",
                         "skip",
                         "--rejects",
@@ -161,7 +162,7 @@ class IngestCommandTest extends SingleNodeFixture {
 
     /** Ingests {@code rows}, closes the streams and returns the record. */
     private static String resumeIngest(String table, String... rows) {
-        assertThat(runWithInput(formatRows(rows), "ingest", table, "--close")
+        assertThat(runWithInput(formatRows(rows), "ingest", table, "--from=boundary", "--close")
                         .assertSuccess()
                         .errors())
                 .contains("3 unsent rows");

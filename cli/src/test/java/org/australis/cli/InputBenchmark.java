@@ -141,6 +141,7 @@ class InputBenchmark {
         if (List.of("tcp", "udp", "http").contains(path)) {
             return List.of(
                     "--listen=" + path + "://0",
+                    "--allow-unauthenticated",
                     "--marker=#end",
                     "--max-disorder=100ms",
                     "--columns",

@@ -143,7 +143,15 @@ class KafkaCommandsTest extends SingleNodeFixture {
             admin.deleteRecords(Map.of(new TopicPartition("marked", 1), RecordsToDelete.beforeOffset(offset + 1)))
                     .all()
                     .get();
-            runCommand(command).assertFailure("Kafka no longer has the records");
+            assertThat(runCommand(command).errors()).contains("Kafka no longer has the records");
+            producer.beginTransaction();
+            for (int index = 0; index < 4; index++) {
+                producer.send(new ProducerRecord<>(
+                        "marked", index % 2, null, "{\"boundary\": \"" + formatTime(index < 2 ? 10 : 12) + "\"}"));
+            }
+            producer.commitTransaction();
+            waitForTransactions(admin, "marked", 2);
+            assertThat(runCommand(command).errors()).contains("lacks " + GapTest.createSpan(8, 12));
         }
     }
 
@@ -229,7 +237,7 @@ class KafkaCommandsTest extends SingleNodeFixture {
                     String rows = IntStream.range(round * rowCount, (round + 1) * rowCount)
                             .mapToObj(n -> formatJson(2 * n))
                             .collect(Collectors.joining("\n"));
-                    runWithInput(rows, "ingest", "published").assertSuccess();
+                    runWithInput(rows, "ingest", "published", "--from=boundary").assertSuccess();
                     // The kill follows the first records of a transaction.
                     while (fetchEndOffset(admin, new TopicPartition("published", 0), IsolationLevel.READ_UNCOMMITTED)
                             <= endOffset + 1) {
@@ -266,11 +274,17 @@ class KafkaCommandsTest extends SingleNodeFixture {
                 runWithInput("", "ingest", "vetoed", "--all-streams", "--until", formatTime(1))
                         .assertSuccess();
                 publisher.waitForOutput("publishing from");
-                runWithInput(formatRows("1,1,10", "2,1,20"), "ingest", "vetoed", "--until", formatTime(9))
+                runWithInput(
+                                formatRows("1,1,10", "2,1,20"),
+                                "ingest",
+                                "vetoed",
+                                "--from=boundary",
+                                "--until",
+                                formatTime(9))
                         .assertSuccess();
                 pollValues(consumer, values, 2);
             }
-            runWithInput(formatRows("2,2,20"), "ingest", "vetoed", "--all-streams", "--close")
+            runWithInput(formatRows("2,2,20"), "ingest", "vetoed", "--from=boundary", "--all-streams", "--close")
                     .assertSuccess();
             runCommand(command).assertSuccess();
             while (!values.getLast().contains("retraction")) {

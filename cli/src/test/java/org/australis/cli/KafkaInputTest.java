@@ -102,7 +102,7 @@ class KafkaInputTest extends RestoreFixture {
     }
 
     @Test
-    void aRecreatedTopicIsReadFromItsFirstRecord() throws Exception {
+    void aRecreatedTopicIsReadAfterAGap() throws Exception {
         createTableAndTopic("recreated");
         sendValues("recreated", 0, formatJson(1, 1), "#end " + formatTime(2));
         Object[] command = createCommand("recreated", "--marker=#end");
@@ -121,9 +121,9 @@ class KafkaInputTest extends RestoreFixture {
                             .group())
                     .isEqualTo("created again");
         }
-        try (CommandProcess _ = startCommand(command)) {
-            assertThat(readRecordUntil("recreated", 8)).isEqualTo("1,11,1 1,11,3 1,11,4 1,11,5");
-        }
+        sendValues("recreated", 0, formatJson(10, 1), "#end " + formatTime(12), "#end " + formatTime(14));
+        runCommand(createCommand("recreated", "--marker=#end", "--exit-at-end")).assertFailure("4 rows of holes");
+        assertThat(listStatuses("recreated").getFirst().listHoles()).containsExactly(GapTest.createSpan(2, 12));
     }
 
     @Test
@@ -147,7 +147,7 @@ class KafkaInputTest extends RestoreFixture {
     }
 
     @Test
-    void expiredOffsetsWithDeletedRecordsNeedResume() throws Exception {
+    void expiredOffsetsWithDeletedRecordsLeaveAGapAlsoWithResume() throws Exception {
         createTableAndTopic("expired");
         sendValues("expired", 0, formatJson(1, 1));
         runCommand(createCommand("expired", "--exit-at-end")).assertSuccess();
@@ -159,9 +159,10 @@ class KafkaInputTest extends RestoreFixture {
             admin.deleteConsumerGroups(List.of("expired")).all().get();
         }
         for (int attempt = 0; attempt < 2; attempt++) {
-            runCommand(createCommand("expired", "--exit-at-end")).assertFailure("offsets have expired", "may be lost");
+            runCommand(createCommand("expired", "--exit-at-end", "--resume=" + (attempt > 0)))
+                    .assertFailure("1 rows of holes");
         }
-        runCommand("ingest", "expired", writeFile("2,1,2")).assertSuccess();
+        runCommand("ingest", "expired", writeFile("1,1,1", "2,1,2", "3,1,3")).assertSuccess();
         runCommand(createCommand("expired", "--exit-at-end", "--resume", "--close"))
                 .assertSuccess();
         assertThat(readRecord("expired")).isEqualTo("1,11,1 1,11,2 1,11,3");
@@ -254,6 +255,7 @@ class KafkaInputTest extends RestoreFixture {
                         "{\"ts\"\n" + formatCandidate(2, "{\"ra\":2}"),
                         "ingest",
                         "malformed",
+                        "--from=boundary",
                         set,
                         "--on-error=skip",
                         "--close")
@@ -287,8 +289,7 @@ class KafkaInputTest extends RestoreFixture {
         Object[] command = ingestTopicAndRestore("uneven");
         resetOffsets("uneven", 0, 3);
 
-        assertThat(runCommand(command).assertSuccess().errors())
-                .contains("lacks [" + formatTime(2) + ", " + formatTime(5) + ")");
+        runCommand(command).assertFailure("lacks [" + formatTime(3) + ", " + formatTime(8) + ")");
 
         resetOffsets("uneven", 0, 0);
         runCommand(command).assertSuccess();

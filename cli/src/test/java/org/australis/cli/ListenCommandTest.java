@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +21,6 @@ import org.australis.connectors.listen.ListenAddress;
 import org.australis.runtime.security.ClusterCredentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code ingest --listen} on loopback. */
 @Timeout(180)
@@ -35,6 +35,7 @@ class ListenCommandTest extends SingleNodeFixture {
                 "ingest",
                 "tcp",
                 "--listen=0",
+                "--allow-unauthenticated",
                 "--senders=2",
                 "--marker=#end",
                 "--on-error=skip",
@@ -60,7 +61,8 @@ class ListenCommandTest extends SingleNodeFixture {
     @Test
     void udpRowsThatWaitForABoundarySurviveAFailedRun() throws Exception {
         createTable("udp", 1);
-        try (CommandProcess ingest = startCommand("ingest", "udp", "--listen=udp://0", "--columns=ts,n");
+        try (CommandProcess ingest =
+                        startCommand("ingest", "udp", "--listen=udp://0", "--allow-unauthenticated", "--columns=ts,n");
                 DatagramSocket socket = new DatagramSocket(0, LOOPBACK)) {
             socket.connect(LOOPBACK, waitForPort(ingest));
             sendDatagram(socket, formatTime(2) + " 20\n" + formatTime(1) + " 10");
@@ -136,21 +138,18 @@ class ListenCommandTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "K30", withExceptions = AssertionError.class)
-    void aLoopbackSenderWithoutCredentialsIsRefused() throws Exception {
-        createTable("anonymous", 1);
-        try (CommandProcess ingest = startCommand("ingest", "anonymous", "--listen=0")) {
-            sendText(new Socket(LOOPBACK, waitForPort(ingest)), formatRows("1,1,10"));
-            assertThat(ingest.waitForOutput("refused connection|rows read 1").group())
-                    .isEqualTo("refused connection");
+    void tcpAndUdpNeedAnExplicitOption() {
+        for (String address : List.of("0", "tcp://0", "udp://0")) {
+            runCommand("ingest", "anonymous", "--listen", address)
+                    .assertFailure("any user of this machine", "--allow-unauthenticated");
         }
     }
 
     @Test
     void anAddressIsLoopbackUnlessItIsTls() {
         assertThat(List.of("9000", ":9000", "udp://9000", "udp://:9000", "tcp://[::1]:9000", "tls://9000"))
-                .allMatch(text -> ListenAddress.parseAddress(text)
-                        .socketAddress()
+                .allMatch(text -> ((InetSocketAddress)
+                                ListenAddress.parseAddress(text).socketAddress())
                         .getAddress()
                         .isLoopbackAddress());
         for (String text : List.of("0.0.0.0:9000", "udp://[::]:9000")) {

@@ -47,7 +47,8 @@ class LiveInputTest extends SingleNodeFixture {
         createTable("unmarked", 1);
         String text = "ts,id,n\n" + formatBlock(0) + formatBlock(1);
         runWithInput(text, "ingest", "unmarked").assertFailure("raise it to the block length or use --marker");
-        runWithInput(text, "ingest", "unmarked", "--max-disorder=4s", "--close").assertSuccess();
+        runWithInput(text, "ingest", "unmarked", "--max-disorder=4s", "--on-overlap=repeat", "--close")
+                .assertSuccess();
         assertThat(readRecord("unmarked")).isEqualTo(formatExpectedRows(0, 1));
     }
 
@@ -66,7 +67,12 @@ class LiveInputTest extends SingleNodeFixture {
         assertThat(readRecordUntil("numbered", 8)).isEqualTo("1,11,10 1,11,30");
         runWithInput("gulp x\n", "ingest", "numbered", "--marker=gulp", expression)
                 .assertFailure("line 1: the marker has no valid time");
-        runWithInput(formatRows("9,1,90") + "END\n" + formatRows("9,1,91"), "ingest", "numbered", "--marker=END")
+        runWithInput(
+                        formatRows("9,1,90") + "END\n" + formatRows("9,1,91"),
+                        "ingest",
+                        "numbered",
+                        "--marker=END",
+                        "--from=boundary")
                 .assertFailure("line 5", "late");
     }
 
@@ -77,7 +83,7 @@ class LiveInputTest extends SingleNodeFixture {
         runWithInput(formatTime(1) + ",1,10\n" + marker + formatRows(), "ingest", "unresolved", "--marker=#end")
                 .assertFailure("line 1", "header");
         runWithInput(formatRows("1,1,\"10") + marker + "\"\n", "ingest", "unresolved", "--marker=#end")
-                .assertFailure("line 2", "no closing quote");
+                .assertFailure("line 2", "closing quote");
         runWithInput(formatRows("1,1,10") + marker, "ingest", "unresolved", "--marker=#end")
                 .assertSuccess();
         assertThat(readRecordUntil("unresolved", 4)).isEqualTo("1,11,10");

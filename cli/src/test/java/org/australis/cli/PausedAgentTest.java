@@ -28,7 +28,7 @@ class PausedAgentTest extends SingleNodeFixture {
             pausedAgent.sendSignal("STOP");
             String prefix;
             try (DirectoryStream<Path> paths =
-                    Files.newDirectoryStream(directory.resolve("boundaries"), "*.streams.lock")) {
+                    Files.newDirectoryStream(directory.resolve("boundaries"), "*[0-9].streams.lock")) {
                 prefix = paths.iterator().next().toString().replace("streams.lock", "");
             }
             try (FileChannel boundaryChannel = FileChannel.open(
@@ -47,7 +47,13 @@ class PausedAgentTest extends SingleNodeFixture {
                 }
                 // A new spool directory is appended to the locked list.
                 try (CommandProcess _ = startCommand(
-                        "ingest", "paused", writeFile("5,2,50"), "--follow", "--spool", directory.resolve("other"))) {
+                        "ingest",
+                        "paused",
+                        writeFile("5,2,50"),
+                        "--follow",
+                        "--from=boundary",
+                        "--spool",
+                        directory.resolve("other"))) {
                     assertThat(readRecordUntil("paused", 4)).isEqualTo("1,11,10 2,12,20");
                 }
             }

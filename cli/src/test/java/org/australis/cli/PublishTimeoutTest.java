@@ -152,7 +152,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
         int second = 1;
         do {
             second += 60;
-            runWithInput("ts,n\n" + formatTime(second) + ",1\n", "ingest", "early")
+            runWithInput("ts,n\n" + formatTime(second) + ",1\n", "ingest", "early", "--from=boundary")
                     .assertSuccess();
             Thread.sleep(500);
         } while (runCommand("subscribe", "brief", "--from", formatTime(0), "--until", formatTime(1))

@@ -113,7 +113,7 @@ class ReleasedDataTest {
     private void sendRemainingInput() throws IOException {
         CommandResult result = CommandResult.runWithInput(
                 Files.readString(directory.resolve("remaining/1.csv")),
-                appendClusterOption("ingest", "detections", "--stream", "1", "--close"));
+                appendClusterOption("ingest", "detections", "--stream", "1", "--from=boundary", "--close"));
         assertThat(result.assertSuccess().errors())
                 .containsPattern("recovered [1-9]\\d* unacknowledged segments and [1-9]\\d* unsent rows");
         runCommand("ingest", "detections", directory.resolve("remaining/2.csv"), "--close")

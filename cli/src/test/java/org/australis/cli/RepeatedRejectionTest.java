@@ -3,14 +3,10 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.SpooledRowsTest.startFollowing;
 
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
-import java.util.UUID;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -29,8 +25,9 @@ class RepeatedRejectionTest extends SingleNodeFixture {
             readRecordUntil("grown", 4);
         }
 
-        try (CommandProcess agent = startCommand(command)) {
-            assertThat(agent.waitForOutput("error.*|line 3.*\n").group()).contains("an earlier run has rejected");
+        appendText(file, formatTime(8) + ",1,80\n");
+        try (CommandProcess _ = startCommand(command)) {
+            assertThat(readRecordUntil("grown", 7)).isEqualTo("1,11,10 2,12,50");
         }
     }
 
@@ -53,34 +50,6 @@ class RepeatedRejectionTest extends SingleNodeFixture {
                     startCommand("ingest", "twins", otherFile, "--follow", "--stream=2", "--on-error=skip")) {
                 assertThat(readRecordUntil("twins", 8)).isEqualTo("1,11,10 2,12,10 2,12,20");
             }
-        }
-    }
-
-    @Test
-    void theEarlierRejectionsNeedNotFitTheHeap() throws Exception {
-        createTable("numerous", 1);
-        runWithInput("ts,id,n\n2200-01-01,1,1\n", "ingest", "numerous", "--on-error=skip")
-                .assertSuccess();
-        try (DirectoryStream<Path> lists =
-                Files.newDirectoryStream(directory.resolve("boundaries"), "numerous.*.rejections.v1")) {
-            Files.write(
-                    lists.iterator().next(),
-                    IntStream.range(0, 1_000_000)
-                            .mapToObj(index -> new UUID(0, index).toString())
-                            .toList());
-        }
-
-        try (CommandProcess agent = new CommandProcess(
-                directory,
-                List.of("-Xmx96m"),
-                Main.class,
-                "ingest",
-                "numerous",
-                writeFile("1,1,10"),
-                "--follow",
-                "--cluster",
-                directory)) {
-            assertThat(agent.waitForOutput("OutOfMemory|rows read 1").group()).isEqualTo("rows read 1");
         }
     }
 
@@ -109,8 +78,11 @@ class RepeatedRejectionTest extends SingleNodeFixture {
 
         try (CommandProcess agent =
                 startFollowing("late", file, "--max-lag=100ms", "--max-disorder=1s", "--on-error=skip")) {
-            assertThat(agent.waitForOutput("error.*|line 3.*\n").group()).contains("an earlier run has");
+            assertThat(agent.waitForOutput("error|rows read").group()).isEqualTo("rows read");
         }
+        assertThat(SpooledRowsTest.closeAndReadRecord("late"))
+                .startsWith("1,11,10")
+                .doesNotContain(",5");
     }
 
     @Test
@@ -122,8 +94,9 @@ class RepeatedRejectionTest extends SingleNodeFixture {
         executeSql("ALTER TABLE ahead SET (max_clock_skew = 'unlimited')");
         runWithInput("", "ingest", "ahead", "--until", getTimeAfter(5400)).assertSuccess();
 
-        runWithInput(input, "ingest", "ahead", "--on-error=skip").assertSuccess();
-        runWithInput(input, "ingest", "ahead", "--on-error=skip", "--close").assertSuccess();
+        runWithInput(input, "ingest", "ahead", "--on-error=skip").assertFailure("Committed spans cannot change");
+        runWithInput(input, "ingest", "ahead", "--on-error=skip", "--resume", "--close")
+                .assertSuccess();
 
         assertThat(readRecord("ahead")).isEqualTo("1,11,10 1,11,30");
     }
@@ -147,9 +120,9 @@ class RepeatedRejectionTest extends SingleNodeFixture {
         runWithInput(input, "ingest", "passed", "--on-error=skip").assertSuccess();
         executeSql("ALTER TABLE passed SET (max_clock_skew = 'unlimited')");
 
-        runWithInput(input, "ingest", "passed", "--on-error=skip", "--close").assertSuccess();
-
-        assertThat(readRecord("passed")).isEqualTo("1,11,10 1,11,30");
+        runWithInput(input, "ingest", "passed", "--on-error=skip", "--close")
+                .assertFailure("Committed spans cannot change");
+        assertThat(SpooledRowsTest.closeAndReadRecord("passed")).isEqualTo("1,11,10 1,11,30");
     }
 
     @Test

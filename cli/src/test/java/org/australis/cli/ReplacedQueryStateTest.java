@@ -14,7 +14,13 @@ class ReplacedQueryStateTest extends SingleNodeFixture {
     void stateFileResumesInEachVersionButNotInARecreatedQuery() {
         createTable("versions", 1);
         for (int second = 1; second <= 4; second++) {
-            runWithInput(formatRows(second + ",1," + second), "ingest", "versions", "--until", formatTime(second + 0.5))
+            runWithInput(
+                            formatRows(second + ",1," + second),
+                            "ingest",
+                            "versions",
+                            "--from=boundary",
+                            "--until",
+                            formatTime(second + 0.5))
                     .assertSuccess();
             assertThat(subscribeUntil(second + 0.5)
                             .assertSuccess()

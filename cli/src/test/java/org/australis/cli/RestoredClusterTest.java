@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.client.StreamWriter;
 import org.australis.runtime.ClusterDirectory;
@@ -42,11 +41,17 @@ class RestoredClusterTest extends RestoreFixture {
         ingestAndRestore("continued");
         assertThat(runWithInput("", "ingest", "continued").assertSuccess().errors())
                 .contains("lacks " + HOLE);
-        assertThat(runWithInput(formatRows("6,1,60"), "ingest", "continued", "--all-streams")
+        assertThat(runWithInput(formatRows("6,1,60"), "ingest", "continued", "--from=boundary", "--all-streams")
                         .assertSuccess()
                         .errors())
                 .contains("lacks " + HOLE + " and of 1 other streams");
-        assertThat(runWithInput(formatRows("7,1,70"), "ingest", "continued", "--all-streams", "--close")
+        assertThat(runWithInput(
+                                formatRows("7,1,70"),
+                                "ingest",
+                                "continued",
+                                "--from=boundary",
+                                "--all-streams",
+                                "--close")
                         .assertSuccess()
                         .errors())
                 .contains("lacks " + HOLE);
@@ -62,43 +67,30 @@ class RestoredClusterTest extends RestoreFixture {
         assertThat(readRecord("continued")).isEqualTo("1,11,10 1,11,30 1,11,60 1,11,70");
     }
 
-    /** Each word of {@code commands} has the files of one command. Stream 2 occurs only in the later file. */
-    @ParameterizedTest
-    @ValueSource(strings = {"a b", "b a", "a a ba"})
-    void theBlockOfARotationIsFilledByBothFilesInAnyOrder(String commands) throws Exception {
-        String table = "divided_" + commands.replace(' ', '_');
-        createTable(table, 1, 2);
-        Path file = Files.writeString(directory.resolve(table + ".b"), formatRows("1,1,10") + formatMarker(2));
-        try (CommandProcess agent = SpooledRowsTest.startFollowing(table, file, "--marker=#end", "--all-streams")) {
+    @Test
+    void theBlockOfARotationIsFilledByBothFiles() throws Exception {
+        createTable("divided", 1, 2);
+        Path file = Files.writeString(directory.resolve("divided.csv"), formatRows("1,1,10") + formatMarker(2));
+        Path oldFile = directory.resolve("divided.1");
+        String expectedRecord;
+        try (CommandProcess _ = SpooledRowsTest.startFollowing("divided", file, "--marker=#end", "--all-streams")) {
             restartNode(this::saveCopy);
-            appendText(
-                    Files.move(file, directory.resolve(table + ".a")),
-                    formatTime(2.5) + ",1,25\n" + formatTime(4) + ",1,40\n");
+            appendText(Files.move(file, oldFile), formatTime(2.5) + ",1,25\n" + formatTime(4) + ",1,40\n");
             Files.writeString(file, formatRows("3,1,30", "3.5,2,35", "4.5,1,45", "4.6,2,46") + formatMarker(5));
-            assertThat(agent.waitForExit()).isOne();
+            expectedRecord = readRecordUntil("divided", 5);
         }
-        runWithInput(Files.readString(file), "ingest", table, "--marker=#end").assertSuccess();
-        String expectedRecord = readRecordUntil(table, 5);
         assertThat(expectedRecord.split(" ")).hasSize(7);
         restartNode(this::restoreCopy);
-        for (String names : commands.split(" ", -1)) {
-            runCommand(Stream.concat(
-                                    Stream.of("ingest", table, "--marker=#end", "--resume"),
-                                    names.chars().mapToObj(name -> directory.resolve(table + "." + (char) name)))
-                            .toArray())
-                    .assertSuccess();
-        }
-        assertThat(runWithInput(formatRows("6,1,60"), "ingest", table, "--all-streams", "--close")
+        assertThat(runCommand("ingest", "divided", file, oldFile, "--marker=#end", "--resume", "--close")
                         .assertSuccess()
                         .errors())
                 .doesNotContain("the cluster lacks");
-        assertThat(readRecord(table)).isEqualTo(expectedRecord + " 1,11,60");
+        assertThat(readRecord("divided")).isEqualTo(expectedRecord);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"skip", "fail"})
-    void aLateRowOfLiveInputDoesNotCloseAHole(String policy) throws Exception {
-        String table = "late_" + policy;
+    @Test
+    void aLateRowOfLiveInputDoesNotCloseAHole() throws Exception {
+        String table = "late";
         Path file = ingestAndRestore(table);
         runWithInput(
                         formatRows("6,1,60", "2.5,1,25") + formatMarker(7),
@@ -106,7 +98,8 @@ class RestoredClusterTest extends RestoreFixture {
                         table,
                         "--marker=#end",
                         "--stream=1",
-                        "--on-error=" + policy)
+                        "--from=boundary",
+                        "--on-error=skip")
                 .assertSuccess();
         runCommand("ingest", table, file, "--marker=#end", "--resume", "--all-streams", "--close")
                 .assertSuccess();
@@ -117,7 +110,7 @@ class RestoredClusterTest extends RestoreFixture {
     void aMarkerDoesNotDeclareTheLostSpanAfterItEmpty() throws Exception {
         ingestAndRestore("marked");
         String input = formatRows() + formatMarker(3) + formatTime(6) + ",1,60\n";
-        assertThat(runWithInput(input, "ingest", "marked", "--marker=#end", "--stream=1")
+        assertThat(runWithInput(input, "ingest", "marked", "--from=boundary", "--marker=#end", "--stream=1")
                         .assertSuccess()
                         .errors())
                 .contains("lacks " + HOLE);
@@ -223,7 +216,7 @@ class RestoredClusterTest extends RestoreFixture {
     }
 
     @Test
-    void aRunningAgentFillsTheHoleFromItsFile() throws Exception {
+    void theFileOfARunningAgentFillsTheHole() throws Exception {
         createTable("refilled", 1);
         Path file = Files.writeString(directory.resolve("refilled.csv"), formatRows("1,1,10") + formatMarker(2));
         try (CommandProcess ingest = startCommand("ingest", "refilled", file, "--follow", "--marker=#end")) {
@@ -233,6 +226,7 @@ class RestoredClusterTest extends RestoreFixture {
             ingest.waitForOutput("acknowledged 2; boundary " + formatTime(5));
             restartNode(this::restoreCopy);
             appendText(file, formatMarker(6));
+            runCommand("ingest", "refilled", file, "--marker=#end", "--resume").assertSuccess();
             assertThat(readRecordUntil("refilled", 6)).isEqualTo("1,11,10 1,11,30");
         }
     }
@@ -246,6 +240,7 @@ class RestoredClusterTest extends RestoreFixture {
                         formatRows("3,1,30"),
                         "ingest",
                         "custom",
+                        "--from=boundary",
                         "--until",
                         formatTime(5),
                         "--spool",
@@ -366,8 +361,8 @@ class RestoredClusterTest extends RestoreFixture {
     private static String ingestRow(String table, String row, int untilSecond) throws IOException {
         String until = "--until=" + formatTime(untilSecond);
         CommandResult result = switch (table) {
-            case "pipe" -> runWithInput(formatRows(row), "ingest", table, until);
-            case "unspooled" -> runWithInput(formatRows(row), "ingest", table, until, "--no-spool");
+            case "pipe" -> runWithInput(formatRows(row), "ingest", table, until, "--from=boundary");
+            case "unspooled" -> runWithInput(formatRows(row), "ingest", table, until, "--from=boundary", "--no-spool");
             default -> runCommand("ingest", table, writeFile(row), until);
         };
         return result.assertSuccess().errors();

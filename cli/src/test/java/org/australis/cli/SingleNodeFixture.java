@@ -11,8 +11,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.australis.client.AustralisClient;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.server.NodeServer;
 import org.australis.testkit.LoopbackPorts;
@@ -88,6 +91,23 @@ abstract class SingleNodeFixture {
 
     static Path writeFile(String... rows) throws IOException {
         return Files.writeString(Files.createTempFile(directory, "input", ".csv"), formatRows(rows));
+    }
+
+    /** Returns the status of each stream of a table. */
+    static List<StreamStatus> listStatuses(String table) {
+        try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r01")) {
+            return client.getStatus().streams().stream()
+                    .filter(status -> status.table().equals(table))
+                    .toList();
+        }
+    }
+
+    /** Waits until an agent has {@code text} among the unparsed bytes of its spool. */
+    static void waitForCapturedText(String table, String text) throws IOException, InterruptedException {
+        while (!RowAudit.readText(directory.resolve("spool/" + table + ".captures"))
+                .contains(text)) {
+            Thread.sleep(20);
+        }
     }
 
     static void appendText(Path file, String text) throws IOException {

@@ -25,37 +25,42 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(90)
 class SourceOutageTest extends SingleNodeFixture {
     @Test
-    void rowsAreSpooledWhileTheirStreamHasNoStatus() throws Exception {
+    void aFileIsResumedAfterAKillWhileItsStreamHadNoStatus() throws Exception {
         createTable("unresolved", 1, 2);
         Path file = writeFile();
         try (CommandProcess agent = startCommand("ingest", "unresolved", file, "--follow")) {
             agent.waitForOutput("rows read 0");
             node.close();
-            for (int second = 1; second <= 2; second++) {
-                appendText(file, formatTime(second) + ",1," + second + "\n");
-                agent.waitForOutput("rows read " + second);
-            }
+            appendText(file, formatTime(1) + ",1,1\n" + formatTime(3) + ",2,3\n");
         } finally {
             restartNode();
         }
-        runWithInput("", "ingest", "unresolved", "--all-streams", "--close").assertSuccess();
-        assertThat(readRecord("unresolved")).startsWith("1,11,1");
+        try (CommandProcess _ = startCommand("ingest", "unresolved", file, "--follow")) {
+            assertThat(readRecordUntil("unresolved", 2)).isEqualTo("1,11,1");
+        }
     }
 
     @Test
-    void aRowOfAnUnknownStreamDoesNotStopTheSpoolingOfAPipe() throws Exception {
+    void aRowOfAnUnknownStreamWaitsThroughAnOutageWhileThePipeIsSpooled() throws Exception {
         createTable("mistyped", 1);
         Path pipe = directory.resolve("mistyped.pipe");
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
         try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
                 CommandProcess agent = startCommand("ingest", "mistyped", pipe, "--follow", "--on-error=skip")) {
             producer.write(StandardCharsets.UTF_8.encode(formatRows("1,1,10")));
-            agent.waitForOutput("rows read 1");
+            readRecordUntil("mistyped", 0);
+            runCommand("sql", "-e", "CREATE STREAM '2' INTO mistyped WITH (site = '12', start = 'earliest')")
+                    .assertSuccess();
             node.close();
-            producer.write(StandardCharsets.UTF_8.encode(formatTime(2) + ",99,20\n" + formatTime(3) + ",1,30\n"));
-            assertThat(agent.waitForOutput("rows read ([2-9])").group(1)).isEqualTo("2");
-        } finally {
-            restartNode();
+            try {
+                producer.write(StandardCharsets.UTF_8.encode(formatTime(2) + ",2,20\n" + formatTime(2) + ",99,21\n"));
+                agent.waitForOutput("retrying|skipped");
+                producer.write(StandardCharsets.UTF_8.encode(formatTime(4) + ",1,40\n"));
+                waitForCapturedText("mistyped", ",1,40");
+            } finally {
+                restartNode();
+            }
+            assertThat(readRecordUntil("mistyped", 3)).isEqualTo("1,11,10 2,12,20");
         }
     }
 
@@ -122,7 +127,7 @@ class SourceOutageTest extends SingleNodeFixture {
         createTable("isolated", 1);
         runWithInput(formatRows("1,1,10"), "ingest", "isolated").assertSuccess();
         node.close();
-        try (CommandProcess agent = startCommand("ingest", "isolated", "--listen=0")) {
+        try (CommandProcess agent = startCommand("ingest", "isolated", "--listen=0", "--allow-unauthenticated")) {
             assertThat(agent.waitForOutput("listening on|retrying").group()).isEqualTo("listening on");
         } finally {
             restartNode();
@@ -134,7 +139,7 @@ class SourceOutageTest extends SingleNodeFixture {
         createTable("named", 1);
         Path pipe = directory.resolve("named.pipe");
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
-        Object[] command = {"ingest", "named", pipe, "--follow", "--columns=n,ts"};
+        Object[] command = {"ingest", "named", pipe, "--follow", "--columns=n,ts", "--from=boundary"};
         try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             producer.write(StandardCharsets.UTF_8.encode("30," + formatTime(3) + "\n4"));
             try (CommandProcess _ = startCommand(command)) {
@@ -173,48 +178,15 @@ class SourceOutageTest extends SingleNodeFixture {
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
         node.close();
         try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
-                CommandProcess agent =
-                        startCommand("ingest", "offline", pipe, "--follow", "--all-streams", "--on-error=skip")) {
+                CommandProcess _ = startCommand(
+                        "ingest", "offline", pipe, "--follow", "--from=boundary", "--all-streams", "--on-error=skip")) {
             try {
                 producer.write(StandardCharsets.UTF_8.encode(formatRows("3,1,30", "4,99,40", "9,1,90")));
-                assertThat(agent.waitForOutput("rows read 2|retrying").group()).isEqualTo("rows read 2");
+                waitForCapturedText("offline", ",1,90");
             } finally {
                 restartNode();
             }
             assertThat(readRecordUntil("offline", 8)).isEqualTo("1,11,10 1,11,30");
-        }
-    }
-
-    @Test
-    void aLateRowIsRejectedWhileItsStreamHasNoStatus() throws Exception {
-        createTable("delayed", 1, 2);
-        SpooledRowsTest.startFollowing("delayed", writeFile("1,1,10", "3,1,30"), "--all-streams")
-                .close();
-        Path file = writeFile();
-        try (CommandProcess agent = startCommand("ingest", "delayed", file, "--follow", "--on-error=skip")) {
-            agent.waitForOutput("rows read 0");
-            node.close();
-            appendText(file, formatTime(1.5) + ",1,15\n");
-            assertThat(agent.waitForOutput("rows read 1|the row is late").group())
-                    .isEqualTo("the row is late");
-        } finally {
-            restartNode();
-        }
-    }
-
-    @Test
-    void anAgentThatHasWaitedForItsPredecessorSpoolsInAnOutage() throws Exception {
-        createTable("succeeded", 1, 2);
-        try (CommandProcess first =
-                        SpooledRowsTest.startFollowing("succeeded", writeFile("1,1,10", "3,1,30"), "--all-streams");
-                CommandProcess second = startCommand("ingest", "succeeded", writeFile("5,1,50"), "--follow")) {
-            second.waitForOutput("waiting until it ends");
-            node.close();
-            first.sendSignal("KILL");
-            assertThat(second.waitForOutput("rows read 1|(?<! s,) retrying").group())
-                    .isEqualTo("rows read 1");
-        } finally {
-            restartNode();
         }
     }
 

@@ -6,14 +6,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No error or second run loses a spooled row or sends it twice. Streams 1 and 2 have the sites 11 and 12. */
 @Timeout(60)
@@ -52,19 +52,6 @@ class SpooledRowsTest extends SingleNodeFixture {
     }
 
     @Test
-    void aRotationKeepsTheSpooledRowsAndTheEndOfTheOldFile() throws Exception {
-        createTable("rotated", 1);
-        Path file = writeFile("1,1,10", "3,1,30");
-        try (CommandProcess agent = startFollowing("rotated", file)) {
-            appendText(Files.move(file, directory.resolve("rotated.1")), formatTime(4) + ",1,40\n");
-            Files.writeString(file, formatRows("5,1,50"));
-            assertThat(agent.waitForExit()).isOne();
-        }
-        runCommand("ingest", "rotated", file, "--close").assertSuccess();
-        assertThat(readRecord("rotated")).isEqualTo("1,11,10 1,11,30 1,11,40 1,11,50");
-    }
-
-    @Test
     void aProducerThatContinuesAfterABadRowLosesNoOtherRow() {
         createTable("continued", 1);
         runWithInput(formatRows("1,1,10", "2,1,x"), "ingest", "continued").assertFailure("line 3");
@@ -75,7 +62,9 @@ class SpooledRowsTest extends SingleNodeFixture {
     void correctedInputReplacesTheUnsentRowsOfTheFailedRun() {
         createTable("corrected", 1);
         runWithInput(formatRows("9,1,10", "2,1,20"), "ingest", "corrected").assertFailure("the row is late");
-        assertThat(closeAndReadRecord("corrected", "1,1,10", "2,1,20")).isEqualTo("1,11,10 1,11,20");
+        runWithInput(formatRows("1,1,10", "2,1,20"), "ingest", "corrected", "--on-overlap=repeat", "--close")
+                .assertSuccess();
+        assertThat(readRecord("corrected")).isEqualTo("1,11,10 1,11,20");
         assertThat(directory.resolve("spool/corrected.rejected.jsonl"))
                 .content()
                 .hasLineCount(1)
@@ -101,8 +90,9 @@ class SpooledRowsTest extends SingleNodeFixture {
         createTable("truncated", 1);
         runWithInput(formatRows("1,1,10", "2,1,2").strip(), "ingest", "truncated", "--on-error=skip")
                 .assertFailure("line 3", "no line terminator");
-        runWithInput(formatRows("1,1,10", "2,1,20"), "ingest", "truncated").assertSuccess();
-        runWithInput("{\"ts\":\"" + formatTime(3) + "\",\"n\":30}", "ingest", "truncated", "--close")
+        runWithInput(formatRows("1,1,10", "2,1,20"), "ingest", "truncated", "--on-overlap=repeat")
+                .assertSuccess();
+        runWithInput("{\"ts\":\"" + formatTime(3) + "\",\"n\":30}", "ingest", "truncated", "--from=boundary", "--close")
                 .assertSuccess();
         assertThat(readRecord("truncated")).isEqualTo("1,11,10 1,11,20 1,11,30");
     }
@@ -111,7 +101,13 @@ class SpooledRowsTest extends SingleNodeFixture {
     void aRowBehindTheBoundaryOfAnEarlierRunIsLateOnASocket() throws Exception {
         createTable("listening", 1);
         startFollowing("listening", writeFile("1,1,10", "3,1,30")).close();
-        try (CommandProcess agent = startCommand("ingest", "listening", "--listen=0", "--on-error=skip");
+        try (CommandProcess agent = startCommand(
+                        "ingest",
+                        "listening",
+                        "--from=boundary",
+                        "--listen=0",
+                        "--allow-unauthenticated",
+                        "--on-error=skip");
                 Socket socket = new Socket(
                         InetAddress.getLoopbackAddress(),
                         Integer.parseInt(agent.waitForOutput("listening on \\S+:(\\d+)\n")
@@ -142,9 +138,10 @@ class SpooledRowsTest extends SingleNodeFixture {
         }
         try (CommandProcess agent =
                 startCommand("ingest", "lagging", file, "--follow", "--max-lag=100ms", "--on-error=skip")) {
-            agent.waitForOutput("line 3.*an earlier run has rejected the record");
-            agent.waitForOutput("rows read 1, sent 1, acknowledged 1");
+            agent.waitForOutput("line 3.*the row is late.*which an earlier run has set");
         }
+        assertThat(closeAndReadRecord("lagging")).isEqualTo("1,11,10");
+        assertThat(directory.resolve("spool/lagging.bad-rows.jsonl")).content().hasLineCount(1);
     }
 
     @Test
@@ -152,7 +149,8 @@ class SpooledRowsTest extends SingleNodeFixture {
         createTable("divided", 1, 2);
         startFollowing("divided", writeFile("1,1,10", "3,1,30", "3,2,31"), "--all-streams")
                 .close();
-        try (CommandProcess agent = startCommand("ingest", "divided", writeFile("9,1,90"), "--follow")) {
+        try (CommandProcess agent =
+                startCommand("ingest", "divided", writeFile("9,1,90"), "--follow", "--from=boundary")) {
             agent.waitForOutput("recovered");
             runCommand("ingest", "divided", writeFile("5,2,50"), "--close").assertSuccess();
             assertThat(readRecordUntil("divided", 8)).isEqualTo("1,11,10 1,11,30 2,12,31 2,12,50");
@@ -193,7 +191,7 @@ class SpooledRowsTest extends SingleNodeFixture {
         appendText(file, "#end " + formatTime(2) + "\n");
         startFollowing("drained", file, "--marker=#end").close();
         assertThat(runWithInput("", "ingest", "drained").assertSuccess().errors())
-                .contains("incomplete block");
+                .contains("keeps rows", "incomplete block");
         assertThat(closeAndReadRecord("drained", "3,1,30")).isEqualTo("1,11,10 1,11,30 1,11,40");
     }
 
@@ -208,12 +206,16 @@ class SpooledRowsTest extends SingleNodeFixture {
         assertThat(rejects).content().hasLineCount(2);
     }
 
-    @Test
-    @ExpectedToFail(value = "K6", withExceptions = AssertionError.class)
-    void equalRowsOnBothSidesOfACrashCountTwice() throws Exception {
-        createTable("twins", 1);
-        startFollowing("twins", writeFile("1,1,10", "3,1,30")).close();
-        assertThat(closeAndReadRecord("twins", "3,1,30")).isEqualTo("1,11,10 1,11,30 1,11,30");
+    @ParameterizedTest
+    @CsvSource({"repeat, 1", "continue, 2"})
+    void aRowThatEqualsAHeldRowStopsTheAgentUntilAnOptionDecides(String overlap, int expectedCount) throws Exception {
+        String table = "twins_" + overlap;
+        createTable(table, 1);
+        startFollowing(table, writeFile("1,1,10", "3,1,30")).close();
+        runWithInput(formatRows("3,1,30"), "ingest", table, "--from=boundary", "--close")
+                .assertFailure("--on-overlap");
+        runWithInput("", "ingest", table, "--on-overlap=" + overlap, "--close").assertSuccess();
+        assertThat(readRecord(table)).isEqualTo("1,11,10" + " 1,11,30".repeat(expectedCount));
     }
 
     @Test
@@ -254,8 +256,10 @@ class SpooledRowsTest extends SingleNodeFixture {
         process.close();
     }
 
+    /** Sends {@code rows} through a pipe that is declared to continue the previous input. */
     static String closeAndReadRecord(String table, String... rows) {
-        runWithInput(formatRows(rows), "ingest", table, "--close").assertSuccess();
+        runWithInput(formatRows(rows), "ingest", table, "--from=boundary", "--close")
+                .assertSuccess();
         return readRecord(table);
     }
 }

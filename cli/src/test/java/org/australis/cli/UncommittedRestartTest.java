@@ -1,7 +1,5 @@
 package org.australis.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -24,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(90)
 class UncommittedRestartTest {
     @Test
-    void liveRowsFollowTheRepeatedOnesWithoutACommit(@TempDir Path directory) throws Exception {
+    void liveRowsFollowTheRecoveredOnesWithoutACommit(@TempDir Path directory) throws Exception {
         ClusterDirectory cluster = createCluster(directory);
         Path file = Files.writeString(directory.resolve("live.csv"), "ts\n2026-01-01\n2026-01-02\n");
         Object[] command = {"ingest", "t", file, "--follow", "--cluster", directory};
@@ -44,7 +42,7 @@ class UncommittedRestartTest {
             try (CommandProcess agent = new CommandProcess(directory, Main.class, command)) {
                 for (int day = 3; day <= 4; day++) {
                     SingleNodeFixture.appendText(file, "2026-01-0" + day + "\n");
-                    agent.waitForOutput("rows read " + day + ", sent " + (day - 1) + ", acknowledged [01]");
+                    agent.waitForOutput("rows read " + (day - 2) + ", sent " + (day - 2) + ", acknowledged 0");
                 }
             }
         }
@@ -74,7 +72,14 @@ class UncommittedRestartTest {
             Directories.deleteRecursively(directory.resolve("boundaries"));
             Directories.deleteRecursively(directory.resolve("spool"));
             try (CommandProcess agent = new CommandProcess(
-                            directory, Main.class, "ingest", "t", "--listen=0", "--cluster", directory);
+                            directory,
+                            Main.class,
+                            "ingest",
+                            "t",
+                            "--listen=0",
+                            "--allow-unauthenticated",
+                            "--cluster",
+                            directory);
                     Socket sender = new Socket(
                             InetAddress.getLoopbackAddress(),
                             Integer.parseInt(agent.waitForOutput("listening on \\S+:(\\d+)\n")
@@ -84,8 +89,9 @@ class UncommittedRestartTest {
                 Thread.sleep(3_000);
                 stopNode(member);
                 sender.getOutputStream().write("ts\n2026-01-04\n".getBytes(StandardCharsets.UTF_8));
-                assertThat(agent.waitForOutput("rows read 1|(?<! s,) retrying").group())
-                        .isEqualTo("rows read 1");
+                while (!RowAudit.readText(directory.resolve("spool/t.captures")).contains("2026-01-04")) {
+                    Thread.sleep(20);
+                }
             }
         }
     }

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class UpgradedAgentTest extends SingleNodeFixture {
-    /** An earlier release left the same spool for a quoted empty field as this one does for an unquoted one, apart from two files. */
+    /** An earlier release left the same spool for a quoted empty field as this one does for an unquoted one, apart from its state file and cursor. */
     @Test
-    void aQuotedEmptyFieldStaysNullInTheSpansOfAnEarlierRelease() throws Exception {
+    void aRepetitionReplacesTheHeldRowsOfAnEarlierRelease() throws Exception {
         runCommand("sql", "-e", """
                 CREATE TABLE t (ts TIMESTAMP(6), id INT, n VARCHAR); CREATE STREAM 's' INTO t;
                 CREATE QUERY t_rows WITH (replicas = 1) AS SELECT id, n IS NULL AS is_null FROM t""").assertSuccess();
@@ -21,10 +21,9 @@ class UpgradedAgentTest extends SingleNodeFixture {
         convertToLegacySpools("t");
         String input = formatRows("1,1,\"\"", "3,3,\"\"", "5,5,\"\"");
 
-        runWithInput(input, "ingest", "t").assertSuccess();
-        runWithInput(input, "ingest", "t", "--close").assertSuccess();
-
-        assertThat(readRecord("t")).isEqualTo("1,true 3,true 5,false");
+        runWithInput(input, "ingest", "t").assertFailure("--resume");
+        runWithInput(input, "ingest", "t", "--resume", "--close").assertSuccess();
+        assertThat(readRecord("t")).isEqualTo("1,true 3,false 5,false");
     }
 
     @Test
@@ -41,12 +40,12 @@ class UpgradedAgentTest extends SingleNodeFixture {
     }
 
     @Test
-    void aRowThatTheClockOfAnEarlierReleaseHasRejectedIsNoConflict() throws Exception {
+    void aRowThatTheClockOfAnEarlierReleaseHasRejectedIsSkippedWithResume() throws Exception {
         createTable("late", 1);
         SpooledRowsTest.startFollowing("late", writeFile("1,1,10", "3,1,30")).close();
         convertToLegacySpools("late");
         Path file = writeFile("1,1,10", "0.5,1,5", "3,1,30", "6,1,60");
-        try (CommandProcess agent = startCommand("ingest", "late", file, "--follow", "--on-error=skip")) {
+        try (CommandProcess agent = startCommand("ingest", "late", file, "--follow", "--resume")) {
             assertThat(agent.waitForOutput("error|acknowledged 1;").group()).isEqualTo("acknowledged 1;");
             assertThat(readRecordUntil("late", 5)).isEqualTo("1,11,10 1,11,30");
         }
@@ -55,8 +54,7 @@ class UpgradedAgentTest extends SingleNodeFixture {
     private static void convertToLegacySpools(String table) throws IOException {
         try (DirectoryStream<Path> spools = Files.newDirectoryStream(directory.resolve("spool/" + table))) {
             for (Path spool : spools) {
-                Files.deleteIfExists(spool.resolve("run.v2"));
-                Files.delete(spool.resolve("input.v1.json"));
+                Files.delete(spool.resolve("input.v2.json"));
             }
         }
     }

@@ -80,7 +80,7 @@ class SegmentAdmissionTest {
         send(FIRST, 10, 20, buildRows(15, 0, 0, 1));
 
         cluster.await(sender.abandonSpan(ALL, BEGINNING, 15));
-        cluster.await(sender.abandonSpan(ALL, BEGINNING, 15));
+        cluster.await(sender.abandonSpan(FIRST, BEGINNING, 20));
         send(ALL, 15, 20, buildRows(15, 0, 0, 1));
 
         verifyCommittedRows(20, buildRows(15, 0, 0, 1));

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.australis.connectors.input.ConvertedRows;
+import org.australis.connectors.input.LineFiles;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.schema.TableDefinition;
@@ -21,7 +22,7 @@ import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows that do not enter the record, as JSON Lines in {@code TABLE.abandoned.jsonl} or {@code TABLE.rejected.jsonl}. The
+ * Rows that do not enter the record, as JSON Lines in {@code TABLE.abandoned.jsonl} or a similar file. The
  * file is only appended to. Each line of an earlier run or of another origin cancels one equal row, so that repeated input adds nothing.
  * Thread-safe.
  */
@@ -89,9 +90,9 @@ final class AbandonedRowFile {
         rowCount = rowCount + rows.rowCount();
     }
 
-    /** Returns a clause for a progress line, or an empty string. */
-    String describeRows() {
-        return rowCount == 0 ? "" : "; " + rowCount + " rows of abandoned spans are in " + path;
+    /** Returns a clause for a progress line, or an empty string. {@code spanKind} is a plural. */
+    String describeRows(String spanKind) {
+        return rowCount == 0 ? "" : "; " + rowCount + " rows of " + spanKind + " are in " + path;
     }
 
     private Long2IntOpenHashMap countLines() throws IOException {

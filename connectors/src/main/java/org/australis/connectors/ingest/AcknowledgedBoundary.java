@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the latest boundary before which every segment is acknowledged, and stores it. Acknowledgements arrive in any
@@ -38,17 +39,22 @@ final class AcknowledgedBoundary {
         for (SegmentCutter.Segment segment : segments) {
             List<Span> emptySpans = listEmptySpans(segment, inputStart);
             if (!emptySpans.isEmpty()) {
-                file.addIntent(segment.streams(), new StreamHistory(Timestamps.BEGINNING, emptySpans));
+                file.addIntent(segment.streams(), new StreamHistory(Timestamps.BEGINNING, emptySpans, null));
                 hasEmptySpan = true;
             }
         }
         return hasEmptySpan;
     }
 
-    /** Stores that rows of {@code streams} before {@code to} are about to be sent, so that no later run declares their span empty. */
-    void storeIntents(List<String> streams, long to) {
-        file.addIntent(streams, new StreamHistory(to, List.of()));
+    /** Stores that an input's rows of {@code streams} before {@code to} are about to be sent, so that no later run declares their span empty. */
+    void storeIntents(List<String> streams, long to, @Nullable String inputId) {
+        file.addIntent(streams, new StreamHistory(to, List.of(), inputId));
         storeBoundary();
+    }
+
+    /** Stores that a gap of {@code streams} reaches {@code to}, so that it is a hole for every later run. */
+    void addGap(List<String> streams, long to) {
+        file.addUpdate(streams, new StreamHistory(to, List.of(), null));
     }
 
     /** Leaves only the acknowledged segments to be stored. Call it once every segment has an outcome. */
@@ -62,10 +68,11 @@ final class AcknowledgedBoundary {
             long to,
             List<SegmentCutter.Segment> segments,
             long inputStart,
+            @Nullable String inputId,
             List<CompletableFuture<Void>> acknowledgements) {
         List<Update> updates = new ArrayList<>();
         for (SegmentCutter.Segment segment : segments) {
-            StreamHistory history = new StreamHistory(segment.to(), listEmptySpans(segment, inputStart));
+            StreamHistory history = new StreamHistory(segment.to(), listEmptySpans(segment, inputStart), inputId);
             updates.add(new Update(segment.streams(), history, acknowledgements.get(updates.size())));
         }
         steps.add(new Step(to, updates));

@@ -1,9 +1,5 @@
 package org.australis.connectors.ingest;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,21 +7,23 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link StreamHistory} of each stream of one table. It outlives the runs, so that a later one detects that the cluster
- * lacks spans that were sent. A run writes {@code TABLE.CREATION_TIME.stream-DIGEST/v1.json}, named after a stream that
+ * lacks spans that were sent. A run writes {@code TABLE.CREATION_TIME.stream-DIGEST/v2.json}, named after a stream that
  * it has locked, so no run waits for another. Readers merge all of these files, and that of earlier releases.
  */
 final class BoundaryFile {
-    private static final String SUFFIX = "v1.json";
+    private static final String SUFFIX = "v2.json";
+
+    /** Version 1 has no input ids. */
+    private static final String LEGACY_SUFFIX = "v1.json";
     /** Each file has its own directory, since a listing may omit an entry that is being replaced. */
     private static final String DIRECTORY_PREFIX = "stream-";
 
@@ -34,6 +32,7 @@ final class BoundaryFile {
     private record Content(List<Group> groups) {}
 
     private final StateFiles files;
+
     /** The histories of the streams that this run has locked, without its {@link #intents}. They replace the stored ones. */
     private final Map<String, StreamHistory> lockedHistories = new HashMap<>();
 
@@ -60,28 +59,13 @@ final class BoundaryFile {
 
     /** Returns what all runs, including the running ones, have stored by now. */
     Map<String, StreamHistory> readStoredHistories() {
-        List<Path> paths = new ArrayList<>(files.listCopies(SUFFIX));
-        files.listSuffixes(DIRECTORY_PREFIX)
-                .forEach(directory -> paths.addAll(files.listCopies(directory + "/" + SUFFIX)));
-        return readAllHistories(paths);
-    }
-
-    /** Returns the boundaries in the file of the earlier releases, which no run of this one changes. */
-    Map<String, Long> readLegacyBoundaries() {
-        return readAllHistories(files.listCopies(SUFFIX)).entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().boundary()));
-    }
-
-    private static Map<String, StreamHistory> readAllHistories(List<Path> paths) {
-        Map<String, StreamHistory> histories = new HashMap<>();
-        for (Path path : paths) {
-            try {
-                mergeHistories(histories, readHistories(path));
-            } catch (IOException exception) {
-                throw new UncheckedIOException("cannot read " + path, exception);
-            }
+        List<Path> paths = new ArrayList<>(files.listCopies(LEGACY_SUFFIX));
+        for (String directory : files.listSuffixes(DIRECTORY_PREFIX)) {
+            paths.addAll(files.listCopies(directory + "/" + LEGACY_SUFFIX));
+            paths.addAll(files.listCopies(directory + "/" + SUFFIX));
         }
+        Map<String, StreamHistory> histories = new HashMap<>();
+        paths.forEach(path -> mergeHistories(histories, readHistories(path)));
         return histories;
     }
 
@@ -95,7 +79,7 @@ final class BoundaryFile {
         if (start != Timestamps.BEGINNING && getHistory(stream).equals(StreamHistory.EMPTY)) {
             addUpdate(
                     List.of(stream),
-                    new StreamHistory(Timestamps.BEGINNING, List.of(new Span(Timestamps.BEGINNING, start))));
+                    new StreamHistory(Timestamps.BEGINNING, List.of(new Span(Timestamps.BEGINNING, start)), null));
         }
     }
 
@@ -114,15 +98,15 @@ final class BoundaryFile {
         intents.clear();
     }
 
-    /** Returns false, and keeps the updates, if no directory is writable. */
-    boolean syncUpdates() {
-        if (!isSynced && ownSuffix != null && files.writeCopies(ownSuffix, this::writeUpdates)) {
+    /** Writes nothing if this run has locked no stream. */
+    void syncUpdates() {
+        if (!isSynced && ownSuffix != null) {
+            files.listWritablePaths(ownSuffix).forEach(this::writeUpdates);
             isSynced = true;
             updates.keySet().retainAll(lockedHistories.keySet());
             mergeHistories(lockedHistories, updates);
             updates.clear();
         }
-        return isSynced;
     }
 
     private void addHistory(Map<String, StreamHistory> target, List<String> streams, StreamHistory history) {
@@ -130,7 +114,7 @@ final class BoundaryFile {
         isSynced = false;
     }
 
-    private void writeUpdates(Path path) throws IOException {
+    private void writeUpdates(Path path) {
         Map<String, StreamHistory> histories = readHistories(path);
         histories.putAll(lockedHistories);
         mergeHistories(histories, updates);
@@ -142,18 +126,11 @@ final class BoundaryFile {
         StateFiles.replaceFile(path, new Content(groups));
     }
 
-    private static Map<String, StreamHistory> readHistories(Path path) throws IOException {
+    private static Map<String, StreamHistory> readHistories(Path path) {
         Map<String, StreamHistory> histories = new TreeMap<>();
-        if (Files.exists(path)) {
-            try {
-                for (Group group :
-                        Json.MAPPER.readValue(path.toFile(), Content.class).groups()) {
-                    group.streams().forEach(stream -> histories.put(stream, group.history()));
-                }
-            } catch (JsonProcessingException exception) {
-                throw AustralisException.corrupt(path + " is damaged (" + exception.getOriginalMessage()
-                        + "); delete it unless the cluster has been restored from a copy");
-            }
+        for (Group group : Objects.requireNonNullElse(StateFiles.readFile(path, Content.class), new Content(List.of()))
+                .groups()) {
+            group.streams().forEach(stream -> histories.put(stream, group.history()));
         }
         return histories;
     }

@@ -16,21 +16,30 @@ import org.australis.core.value.Durations;
  * depends on the input alone, so a repeated ingest sends the same rows.
  */
 public final class DisorderFilter {
-    /** The origin of a boundary that follows the clock. */
-    public static final String CLOCK_ORIGIN = "--max-lag";
+    /** The times that a later run needs to continue the input. {@code earliestTime} is that of the earliest accepted row. */
+    record State(long earliestTime, long latestTime, long boundary, long precedingRowsEnd) {
+        static final State INITIAL =
+                new State(Timestamps.END, Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END);
+    }
 
     private final String timeColumn;
     private final long maxDisorderNanos;
 
+    private final long maxLagNanos;
     private final ChunkFilter chunkFilter;
     private final MarkerTracker markers;
+    private long firstMarkerTime = Timestamps.END;
+    private long firstBlockEnd = Timestamps.END;
+    private long earliestTime = Timestamps.END;
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
     private String boundaryOrigin = "";
     private long precedingRowsEnd = Timestamps.END;
 
     /** {@code maxDisorderNanos} is {@code Timestamps.END} if rows do not advance the boundary. */
-    DisorderFilter(TableDefinition table, long maxDisorderNanos, int senderCount, ChunkFilter chunkFilter) {
+    DisorderFilter(
+            TableDefinition table, long maxDisorderNanos, long maxLagNanos, int senderCount, ChunkFilter chunkFilter) {
+        this.maxLagNanos = maxLagNanos;
         this.chunkFilter = chunkFilter;
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.maxDisorderNanos = maxDisorderNanos;
@@ -46,9 +55,14 @@ public final class DisorderFilter {
         return latestTime;
     }
 
-    /** Returns a time after the rows that preceded this input, as its first row or boundary implies, or END. */
+    /** Returns a time after every row that the producer may have written before this input began, or END while none is known. */
     public long getPrecedingRowsEnd() {
         return precedingRowsEnd;
+    }
+
+    /** Returns the boundary that the producer had reached when this input began, at most; or END. */
+    public long getStartBoundary() {
+        return Math.min(firstMarkerTime, precedingRowsEnd);
     }
 
     /** Continues where another filter had this latest time. */
@@ -60,20 +74,49 @@ public final class DisorderFilter {
     public void advanceBoundary(long boundary, String origin) {
         if (boundary > declaredBoundary) {
             declaredBoundary = boundary;
-            precedingRowsEnd = Math.min(precedingRowsEnd, boundary);
             boundaryOrigin = origin;
         }
+    }
+
+    /** {@code boundary} is a reading of the clock minus {@code --max-lag}. */
+    public void advanceClockBoundary(long boundary) {
+        advanceBoundary(boundary, "--max-lag");
+        precedingRowsEnd = Math.min(precedingRowsEnd, Timestamps.add(boundary, maxLagNanos));
+    }
+
+    State getState() {
+        return new State(earliestTime, latestTime, getBoundary(), precedingRowsEnd);
+    }
+
+    void restoreState(State state) {
+        earliestTime = state.earliestTime();
+        latestTime = state.latestTime();
+        precedingRowsEnd = state.precedingRowsEnd();
+        advanceBoundary(state.boundary(), "an earlier run");
+        if (!state.equals(State.INITIAL)) {
+            markers.assumeMissedMarkers();
+        }
+    }
+
+    /** Rows of the next block may precede a marker, so only a marker after the first block bounds the unread rows. */
+    private void applyMarker(long time, RowChunk chunk) {
+        long boundary = time == RowChunk.AFTER_LATEST_ROW ? Timestamps.add(latestTime, 1) : time;
+        if (firstBlockEnd == Timestamps.END) {
+            firstBlockEnd = Math.max(Math.max(boundary, getBoundary()), latestTime);
+            boolean isTimed = chunk.getMarker().isPresent() && !chunk.isUntimedMarker();
+            firstMarkerTime = isTimed && declaredBoundary == Timestamps.BEGINNING ? time : Timestamps.END;
+        } else if (boundary > firstBlockEnd) {
+            precedingRowsEnd = Math.min(precedingRowsEnd, boundary);
+        }
+        advanceBoundary(boundary, "a marker");
     }
 
     /** Returns the accepted rows of a chunk, and passes on its bad and late rows in line order. */
     public Batch filterRows(RowChunk readChunk, Consumer<Rejection> rejectionConsumer) {
         RowChunk chunk = chunkFilter.filterChunk(readChunk);
-        markers.addChunk(chunk)
-                .ifPresent(time -> advanceBoundary(
-                        time == RowChunk.AFTER_LATEST_ROW ? Timestamps.add(latestTime, 1) : time, "a marker"));
+        markers.addChunk(chunk).ifPresent(time -> applyMarker(time, chunk));
         Batch rows = chunk.getRows();
         List<Rejection> rejections = new ArrayList<>(chunk.getRejections());
-        List<Rejection> clockRejections = new ArrayList<>();
         int[] acceptedRows = new int[rows.rowCount()];
         int acceptedCount = 0;
         for (int row = 0; row < rows.rowCount(); row++) {
@@ -82,21 +125,17 @@ public final class DisorderFilter {
             Rejection conflict = isTimely ? chunkFilter.findStreamConflict(chunk, row) : null;
             if (conflict != null) {
                 rejections.add(conflict);
-                clockRejections.add(conflict);
             } else if (isTimely) {
                 acceptedRows[acceptedCount++] = row;
                 if (latestTime == Timestamps.BEGINNING && maxDisorderNanos != Timestamps.END) {
                     precedingRowsEnd = Math.min(precedingRowsEnd, Timestamps.add(time + 1, maxDisorderNanos));
                 }
+                earliestTime = Math.min(earliestTime, time);
                 latestTime = Math.max(latestTime, time);
             } else {
                 rejections.add(chunk.createRejection(row, timeColumn, describeLateRow(time)));
-                if (time < declaredBoundary && boundaryOrigin.equals(CLOCK_ORIGIN)) {
-                    clockRejections.add(rejections.getLast());
-                }
             }
         }
-        chunkFilter.storeClockRejections(chunk, clockRejections);
         rejections.stream().sorted(Comparator.comparingLong(Rejection::line)).forEach(rejectionConsumer);
         return acceptedCount == rows.rowCount() ? rows : rows.gather(acceptedRows, acceptedCount);
     }

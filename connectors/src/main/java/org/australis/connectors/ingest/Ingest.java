@@ -1,250 +1,318 @@
 package org.australis.connectors.ingest;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
-import org.australis.client.Source;
-import org.australis.client.SourceOptions;
-import org.australis.connectors.input.ConvertedRows;
+import org.australis.connectors.ingest.CaptureDirectory.Description;
+import org.australis.connectors.ingest.IngestOptions.Mode;
+import org.australis.connectors.input.BadRowException;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.RejectionLog;
-import org.australis.connectors.input.ReplacedFileException;
 import org.australis.connectors.input.StreamAssigner;
+import org.australis.connectors.listen.SocketListener;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
-import org.australis.protocol.source.Hole;
+import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
 
-/** Sends inputs to one table of a cluster. It keeps trying while the cluster is unavailable. */
-public final class Ingest {
-    private static final long MAX_UNACKNOWLEDGED_BYTES = 64L << 20;
-    private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+/** Sends one input to a table of a cluster, as a sequence of {@link IngestRun}s. It keeps trying while the cluster is unavailable. */
+public final class Ingest implements Closeable {
+    /** The errors after which the rest of a capture cannot be parsed with its options. */
     private static final Set<AustralisException.Code> INPUT_ERROR_CODES = Set.of(
-            AustralisException.Code.INVALID, AustralisException.Code.CONFLICT, AustralisException.Code.LIMIT_EXCEEDED);
+            AustralisException.Code.INVALID,
+            AustralisException.Code.LIMIT_EXCEEDED,
+            AustralisException.Code.NOT_FOUND,
+            AustralisException.Code.FORBIDDEN);
 
-    private final IngestTarget target;
+    private final AustralisClient client;
+    private final String table;
     private final IngestOptions options;
+    private final RejectionLog rejections;
     private final Consumer<String> messages;
+    private @Nullable IngestContext context;
+    private String ownCaptureName = "";
 
-    /** {@code token} is that of {@code client}. {@code messages} gets progress lines, from any thread. */
-    public Ingest(AustralisClient client, String token, String table, IngestOptions options, Consumer<String> messages)
-            throws InterruptedException {
+    /** {@code messages} gets progress lines, from any thread. */
+    public Ingest(
+            AustralisClient client,
+            String table,
+            IngestOptions options,
+            RejectionLog rejections,
+            Consumer<String> messages) {
+        this.client = client;
+        this.table = table;
         this.options = options;
+        this.rejections = rejections;
         this.messages = line -> messages.accept(table + ": " + line);
-        StateFiles descriptionFiles = options.spoolsOnlyCopy()
-                ? new StateFiles(options, table, StateFiles.computeDigest(token), _ -> {})
-                : null;
-        target = new IngestTarget(client, table, options.streams(), descriptionFiles, this.messages);
     }
 
     /** Returns when every row is acknowledged. Repeating a call with the same input changes nothing. */
-    public void sendInputs(List<Input> inputs, RejectionLog rejections) throws InterruptedException {
-        if (target.getTable().reference()) {
-            loadReferenceTable(inputs, createLayout(), rejections);
-            return;
+    public void sendFiles(List<Input> inputs) throws IOException, InterruptedException {
+        if (connectTable().reference()) {
+            loadReferenceTable(inputs);
+        } else {
+            sendFeed(ReaderFeed.createFactory(options, inputs, null, ReadState.START));
         }
-        sendLazyInputs(() -> inputs, (_, _) -> {}, () -> false, rejections);
     }
 
-    /** Follows the regular file {@code path} until it is replaced. {@code initialFile} had that path before any wait for the cluster. */
-    public void followFile(Path path, FileIdentity initialFile, RejectionLog rejections)
-            throws IOException, InterruptedException {
-        FollowedFiles files = new FollowedFiles(
-                path, initialFile, createStateFiles(), formatInputKey(), options.skipsCommittedSpans(), messages);
-        while (true) {
-            try {
-                sendLazyInputs(
-                        () -> List.of(files.openNextFile()), files::verifyInput, files::mayHaveSuccessor, rejections);
-            } catch (ReplacedFileException exception) {
-                boolean continuesWithNextFile = files.isOpenFileRenamed();
-                files.recordReplacement(exception);
-                if (!continuesWithNextFile) {
-                    throw exception;
+    /** Sends a feed that stores its own position. {@code inputKey} identifies it on this machine. */
+    public void sendTopic(RowFeed.Factory feeds, String inputKey) throws IOException, InterruptedException {
+        try (StreamLocks _ = lockInput(inputKey)) {
+            connectTable();
+            sendFeed(feeds);
+        }
+    }
+
+    /** Sends standard input if {@code path} is null, and otherwise follows that named pipe. */
+    public void sendPipe(@Nullable Path path) throws IOException, InterruptedException {
+        Description description = path == null
+                ? new Description("standard input", "-", Pipes.findAnonymousPipeId(), options)
+                : new Description(path.toString(), String.valueOf(path.getFileName()), null, options);
+        InputStream standardInput = System.in;
+        try (StreamLocks _ = lockInput(Pipes.findLockKey(path))) {
+            sendReceivedBytes(description, spool -> Pipes.receiveBytes(path, standardInput, spool));
+        }
+    }
+
+    public void sendSocket(SocketListener listener) throws IOException, InterruptedException {
+        sendReceivedBytes(new Description(listener.getUrl(), "-", null, options), listener::receiveBytes);
+    }
+
+    /** Follows the regular files that have {@code path}, until an error. Each break in their sequence begins another run. */
+    public void followFile(Path path) throws IOException, InterruptedException {
+        String key = path.toAbsolutePath().resolveSibling(".").toRealPath() + "/" + path.getFileName();
+        try (FollowedFile file = new FollowedFile(path, messages);
+                StreamLocks _ = lockInput(key)) {
+            connectTable();
+            ReadState initialState = file.createInitialState();
+            InputCursor cursor = options.usesSpool() ? readCursor(key) : null;
+            if (cursor == null || !file.tryResume(cursor.state())) {
+                cursor = beginFile(file, key, cursor, cursor != null);
+            }
+            IngestOptions runOptions = options;
+            while (true) {
+                IngestRun run = new IngestRun(getContext(), runOptions, cursor, this::recoverCaptures);
+                try (run) {
+                    run.sendLiveInput(file);
+                } finally {
+                    cursor = run.getCursor();
+                    if (run.hasContradiction()) {
+                        beginFile(file, key, cursor, cursor.followsGap());
+                    }
                 }
-            } catch (AustralisException exception) {
-                if (INPUT_ERROR_CODES.contains(exception.code())) {
-                    files.recordInputError();
-                }
-                throw exception;
+                cursor = beginFile(file, key, cursor, true);
+                runOptions = cursor.state().equals(initialState) ? options : options.withoutDeclaredStart();
             }
         }
     }
 
-    private StateFiles createStateFiles() {
-        return new StateFiles(options, target.getTable().name(), String.valueOf(target.getCreationTime()), messages);
+    @Override
+    public void close() throws IOException {
+        if (context != null) {
+            context.locks().close();
+        }
     }
 
-    private String formatInputKey() {
-        return options.inputId() + " " + options.streams();
+    /** Stores and returns the cursor of a new input at the start of the current file. */
+    private InputCursor beginFile(FollowedFile file, String key, @Nullable InputCursor previous, boolean followsGap)
+            throws IOException {
+        long number = previous == null ? 1 : previous.sequenceNumber() + 1;
+        String inputId = RunDirectory.createUniqueName();
+        InputCursor cursor = new InputCursor(key, number, inputId, followsGap, null, file.createInitialState());
+        if (followsGap) {
+            messages.accept(key + " was rotated or rewritten while no agent watched it; reading it from its start");
+        }
+        if (options.usesSpool()) {
+            getContext().registry().storeCursor(cursor);
+        }
+        return cursor;
     }
 
-    /** {@code inputs} is called once the earlier runs of the input have ended. */
-    private void sendLazyInputs(
-            Supplier<List<Input>> inputs,
-            ObjLongConsumer<Batch> inputVerifier,
-            BooleanSupplier mayHaveUnreadInput,
-            RejectionLog rejections)
-            throws InterruptedException {
-        sendFeed(
-                (table, layout, streams, chunkFilter) -> new ReaderFeed(
-                        new InputReader(table, layout, inputs.get(), _ -> streams, options.spoolsOnlyCopy()),
-                        options.isUnbounded() ? options.boundaries().createFilter(table, layout, chunkFilter) : null,
-                        options.boundaries(),
-                        chunkFilter,
-                        inputVerifier,
-                        mayHaveUnreadInput,
-                        !options.writesSpool()),
-                rejections);
+    private void sendFeed(RowFeed.Factory feeds) throws InterruptedException {
+        try (IngestRun run = new IngestRun(getContext(), options, null, this::recoverCaptures)) {
+            run.sendFeed(feeds);
+            run.requireAllAcknowledged();
+        }
     }
 
-    public boolean isReferenceTable() {
-        return target.getTable().reference();
+    /** The bytes are spooled from the start, also while the cluster has not yet described the table. */
+    private void sendReceivedBytes(Description description, Capture.Receiver receiver)
+            throws IOException, InterruptedException {
+        Path root = options.usesSpool() ? options.spoolRoot() : Files.createTempDirectory("australis-input");
+        try (Capture capture = Capture.openForWriting(root, table, description, messages)) {
+            capture.startReceiving(receiver);
+            ownCaptureName = capture.directory.getName();
+            try {
+                if (connectTable().reference()) {
+                    try {
+                        loadReferenceTable(List.of(capture.openInput(ReadState.START)));
+                    } finally {
+                        capture.deleteFiles();
+                    }
+                } else {
+                    sendCapture(options, capture, this::recoverCaptures);
+                }
+            } catch (RuntimeException exception) {
+                if (capture.directory.readDescription() != null && (!options.usesSpool() || endsCapture(exception))) {
+                    capture.rejectRemainingLines(rejections);
+                } else if (capture.directory.readDescription() != null && exception instanceof BadRowException) {
+                    capture.directory.setFlag(CaptureDirectory.Flag.FAILED, options.mode() == Mode.PIPE);
+                }
+                throw exception;
+            }
+        } finally {
+            if (!options.usesSpool()) {
+                Directories.deleteRecursively(root);
+            }
+        }
     }
 
-    private InputLayout createLayout() {
-        return InputLayout.fromOptions(target.getTable(), options.layoutOptions());
+    /** Sends {@code capture} from its cursor to its end, and deletes it. After a failure, its directory has the last cursor. */
+    private void sendCapture(
+            IngestOptions runOptions, Capture capture, StreamAcquirer.@Nullable CaptureRecovery captureRecovery)
+            throws IOException, InterruptedException {
+        InputCursor cursor =
+                Objects.requireNonNullElseGet(readCursor(capture.directory.getName()), capture.directory::readCursor);
+        if (captureRecovery == null && !capture.hasInputAfter(cursor.state())) {
+            capture.deleteFiles();
+            return;
+        }
+        try (IngestRun run = new IngestRun(getContext(), runOptions, cursor, captureRecovery)) {
+            try {
+                run.sendLiveInput(capture);
+            } catch (AustralisException exception) {
+                capture.directory.storeCursor(run.getCursor());
+                if (run.hasContradiction()) {
+                    capture.rejectRemainingLines(rejections);
+                }
+                throw exception;
+            }
+            capture.deleteFiles();
+            if (captureRecovery != null) {
+                run.requireAllAcknowledged();
+            }
+        }
     }
 
-    private void loadReferenceTable(List<Input> inputs, InputLayout layout, RejectionLog rejections)
-            throws InterruptedException {
-        TableDefinition table = target.getTable();
-        try (InputReader reader = new InputReader(table, layout, inputs, _ -> StreamAssigner.createEmpty(table))) {
+    /** Parses what ended runs have captured for {@code streams}, oldest first, so that it precedes this command's input. */
+    private void recoverCaptures(List<StreamDescription> streams) throws InterruptedException {
+        for (CaptureDirectory directory : getContext().registry().listCaptures()) {
+            Description description = directory.readDescription();
+            if (description == null
+                    || ownCaptureName.equals(directory.getName())
+                    || !mayHaveRows(directory, description.options().streams(), streams)) {
+                continue;
+            }
+            try (Capture capture = Capture.tryOpenEnded(directory, description, messages)) {
+                if (capture != null
+                        && (directory.hasFlag(CaptureDirectory.Flag.FAILED) || !tryRecoverCapture(capture))) {
+                    capture.rejectRemainingLines(rejections);
+                }
+            } catch (IOException exception) {
+                throw new UncheckedIOException("cannot recover " + directory.path(), exception);
+            }
+        }
+    }
+
+    /** Returns false if the capture has an error, which must not fail this command's own input. */
+    private boolean tryRecoverCapture(Capture capture) throws IOException, InterruptedException {
+        try {
+            sendCapture(options.withEarlierInput(capture.description.options()), capture, null);
+            return true;
+        } catch (AustralisException exception) {
+            boolean isDeleted = capture.directory.readDescription() == null;
+            if (!isDeleted && !INPUT_ERROR_CODES.contains(exception.code())) {
+                throw exception;
+            }
+            messages.accept("the input that an earlier run has left has an error: " + exception.getMessage());
+            return isDeleted;
+        }
+    }
+
+    /** A capture that selects no streams belongs to those of its parsed rows or, without any, to every stream. */
+    private boolean mayHaveRows(
+            CaptureDirectory directory, StreamSelection selection, List<StreamDescription> streams) {
+        if (streams.isEmpty() || !selection.isEmpty()) {
+            return streams.isEmpty() || streams.stream().anyMatch(selection::selectsStream);
+        }
+        List<RunDirectory> runs = getContext().registry().listDirectories().stream()
+                .filter(run -> !run.encodedStreams().isEmpty()
+                        && directory.getName().equals(run.readInputState().cursorKey()))
+                .toList();
+        return runs.isEmpty()
+                || streams.stream().anyMatch(stream -> runs.stream().anyMatch(run -> run.hasStream(stream.name())));
+    }
+
+    private static boolean endsCapture(RuntimeException exception) {
+        return exception instanceof AustralisException error
+                && !(error instanceof BadRowException)
+                && INPUT_ERROR_CODES.contains(error.code());
+    }
+
+    private @Nullable InputCursor readCursor(String key) throws InterruptedException {
+        try (IngestProgress progress = new IngestProgress(
+                        messages, options.spoolRoot(), getContext().target().getTable(), false);
+                SpoolRecovery recovery = new SpoolRecovery(
+                        getContext(), null, new BoundaryFile(getContext().stateFiles()), progress)) {
+            return recovery.readCursor(key);
+        }
+    }
+
+    /** Waits until the cluster has described the table. */
+    private TableDefinition connectTable() throws IOException, InterruptedException {
+        IngestTarget target = new IngestTarget(client, table, messages);
+        boolean mayEnd = options.mode().isFinite() || options.mode() == Mode.PIPE;
+        if (target.getTable().reference() && !(options.streams().isEmpty() && mayEnd)) {
+            throw AustralisException.invalid(
+                    "'" + table
+                            + "' is a reference table, which is loaded once and takes neither --stream nor --follow, --listen or --topic");
+        }
+        StateFiles stateFiles = new StateFiles(options, table, String.valueOf(target.getCreationTime()));
+        SpoolRegistry registry = new SpoolRegistry(stateFiles, options.spoolRoot(), table);
+        context = new IngestContext(target, stateFiles, registry, new StreamLocks(stateFiles), rejections, messages);
+        return target.getTable();
+    }
+
+    private IngestContext getContext() {
+        return Objects.requireNonNull(context);
+    }
+
+    /** Waits until no other command of this machine reads the input {@code key}. */
+    private @Nullable StreamLocks lockInput(@Nullable String key) throws IOException, InterruptedException {
+        if (key == null) {
+            return null;
+        }
+        StreamLocks locks = new StreamLocks(new StateFiles(options, table, "inputs"));
+        if (!locks.tryLock(key)) {
+            messages.accept("another ingest on this machine is reading " + key + "; waiting until it ends");
+        }
+        while (!locks.tryLock(key)) {
+            Thread.sleep(StreamLocks.POLL_INTERVAL);
+        }
+        return locks;
+    }
+
+    private void loadReferenceTable(List<Input> inputs) throws InterruptedException {
+        IngestTarget target = getContext().target();
+        TableDefinition definition = target.getTable();
+        InputLayout layout = InputLayout.fromOptions(definition, options.layoutOptions());
+        try (InputReader reader =
+                new InputReader(definition, layout, inputs, _ -> StreamAssigner.createEmpty(definition))) {
             Batch rows = reader.readReferenceRows(rejections);
             target.loadReferenceTable(rows);
             messages.accept("loaded " + rows.rowCount() + " rows");
-        }
-    }
-
-    /** Returns when the feed has ended and every row is acknowledged. */
-    public void sendFeed(RowFeed.Factory feeds, RejectionLog rejections) throws InterruptedException {
-        Set<Hole> knownHoles = new HashSet<>();
-        while (!trySendFeed(
-                feeds,
-                rejections,
-                hole -> options.mode() == IngestOptions.Mode.FOLLOWED_FILE && knownHoles.add(hole))) {
-            messages.accept("reading the file again, since it has rows that the cluster lacks");
-        }
-    }
-
-    /** Returns false if the input must be read again. The next call then recovers this one's spool, as after a crash. */
-    private boolean trySendFeed(RowFeed.Factory feeds, RejectionLog rejections, Predicate<Hole> needsRepetition)
-            throws InterruptedException {
-        InputLayout layout = createLayout();
-        List<StreamDescription> streams = target.selectStreams(options.streams());
-        StreamAssigner assigner = target.createAssigner(streams, options);
-        Path root = options.spoolRoot();
-        String table = target.getTable().name();
-        RunDirectory directory = options.writesSpool() ? RunDirectory.selectNew(root, table) : null;
-        StateFiles stateFiles = createStateFiles();
-        BoundaryFile boundaryFile = new BoundaryFile(stateFiles);
-        AcknowledgedBoundary acknowledged = new AcknowledgedBoundary(boundaryFile);
-        try (IngestProgress progress = new IngestProgress(
-                        messages,
-                        new AbandonedRowFile(root, target.getTable(), ConvertedRows.ABANDONED_SUFFIX, messages),
-                        new AbandonedRowFile(root, target.getTable(), ".rejected.jsonl", messages),
-                        directory != null);
-                SpoolRecovery recovery =
-                        new SpoolRecovery(target, options, directory, stateFiles, boundaryFile, progress, messages);
-                Source source = target.openSource(createSourceOptions(directory)
-                        .withPauseHandler(progress.createPauseHandler(true, directory != null))
-                        .withHoleListener(recovery::reportHole))) {
-            // Files have no boundary that a row could advance, and a socket does not repeat its lines.
-            boolean repeatsRejections = options.isUnbounded() && options.mode() != IngestOptions.Mode.UNREPEATABLE;
-            ClockSkewFilter skewFilter = target.createSkewFilter(repeatsRejections ? stateFiles : null);
-            RowIntake intake = new RowIntake(
-                    target,
-                    options,
-                    source,
-                    progress,
-                    recovery,
-                    directory,
-                    skewFilter,
-                    new InputOverlaps(stateFiles),
-                    new SharedSpans(stateFiles),
-                    rejections.skipsRows());
-            StreamPump pump = new StreamPump(target, options, source, progress, recovery, intake, acknowledged);
-            try {
-                // Without a stream to lock, it would read and reject rows while another run of the input accepts them.
-                if (streams.isEmpty() && options.inputId() != null) {
-                    recovery.lockInput(options.inputId());
-                }
-                intake.addStreams(streams);
-                // With --resume, a row of a committed span must not be fatal.
-                boolean usesReadPosition =
-                        options.followsFileWithClock() && (rejections.skipsRows() || !options.skipsCommittedSpans());
-                skewFilter.loadState(usesReadPosition ? formatInputKey() : null);
-                if (repeatsRejections) {
-                    rejections.loadEarlierRejections();
-                }
-                try (RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, intake)) {
-                    if (!pump.sendInput(feed, rejections, needsRepetition)) {
-                        source.sync();
-                        target.refreshStatuses();
-                        return false;
-                    }
-                }
-                messages.accept("acknowledged " + progress.getAcknowledgedRowCount() + " rows; "
-                        + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + pump.getStreamCount()
-                        + " of the table's " + target.getStreamCount() + " streams" + progress.describeSkippedRows());
-            } catch (RuntimeException exception) {
-                if (exception instanceof AustralisException error && INPUT_ERROR_CODES.contains(error.code())) {
-                    intake.storeFailure(error);
-                }
-                if (progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS)) {
-                    acknowledged.removeIntents();
-                }
-                if (directory != null) {
-                    keepSpool(source, directory);
-                    recovery.deleteFinishedSpools(source, Timestamps.BEGINNING);
-                }
-                throw exception;
-            } finally {
-                acknowledged.storeBoundary();
-            }
-            if (directory != null) {
-                source.sync();
-                recovery.getRegistry().deleteSpool(directory);
-            }
-            progress.requireAllCompared();
-            return true;
-        }
-    }
-
-    private SourceOptions createSourceOptions(@Nullable RunDirectory directory) {
-        if (directory == null) {
-            return new SourceOptions(
-                    options.mode() == IngestOptions.Mode.TOPIC
-                            ? SourceOptions.DEFAULT_MAX_SPOOL_BYTES
-                            : MAX_UNACKNOWLEDGED_BYTES,
-                    null);
-        }
-        try {
-            directory.createDirectory();
-        } catch (IOException exception) {
-            throw AustralisException.invalid("cannot create the spool directory " + directory.path() + " (" + exception
-                    + "); pass a writable one with --spool");
-        }
-        return SourceOptions.createDurable(directory.path());
-    }
-
-    /** No error deletes a spooled row: the next run of its stream sends it, or moves it to the file of rejected rows. */
-    private static void keepSpool(Source source, RunDirectory directory) {
-        source.sync();
-        if (!directory.hasStreamList()) {
-            directory.deleteFiles();
         }
     }
 }

@@ -3,17 +3,17 @@ package org.australis.connectors.ingest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.australis.connectors.input.RejectionLog;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How input is sent.
+ * How input is sent. A {@link CaptureDirectory} stores it as JSON, so a change needs a new version of that file.
  *
  * @param layoutOptions overrides of the table's options that describe the input
- * @param inputId identifies a followed file, a pipe or a topic and its group on this machine, or is null
  * @param speed event time per wall-clock time, or infinity to send as fast as the cluster acknowledges
  * @param finalBoundary the boundary that the streams reach at the end at least; {@code Timestamps.END} closes them
- * @param skipsCommittedSpans whether rows of committed spans are counted and skipped, and not compared
- * @param spoolRoot the directory of the spools and of the abandoned rows
+ * @param spoolRoot the directory of the spools, and of the files of rows that do not enter the record
  * @param usesSpool whether unbounded input is spooled
  * @param spoolBoundaryDirectory where a copy of the {@link StateFiles} moves with the spool, or null
  * @param boundaryDirectories where all runs of this machine share the {@link StateFiles}, in the order of preference
@@ -22,55 +22,77 @@ public record IngestOptions(
         Map<String, String> layoutOptions,
         StreamSelection streams,
         Mode mode,
-        @Nullable String inputId,
         BoundaryOptions boundaries,
+        ContinuityOptions continuity,
+        RejectionLog.ErrorPolicy errorPolicy,
         double speed,
         long finalBoundary,
-        boolean skipsCommittedSpans,
         Path spoolRoot,
         boolean usesSpool,
         @Nullable Path spoolBoundaryDirectory,
         List<Path> boundaryDirectories) {
-    /** Begins the {@code inputId} of an anonymous pipe. Runs with the same such id read consecutive parts of one input. */
-    public static final String ANONYMOUS_PIPE_PREFIX = "pipe:";
-
-    /** The kind of input. */
+    /** The kind of input. The names are stored. */
     public enum Mode {
-        /** It is read whole and sorted. */
+        /** Finite files, which are read whole and sorted. */
         FILES,
-        /** Rows are sent before it ends. After a crash or an error, it is continued or repeated. */
-        REPEATABLE,
-        /** Like REPEATABLE, and the run itself can read it again. */
+        /** Standard input that is a finite file. It is sent as it is read, like all of the following. */
+        REDIRECTED_FILE,
+        /** Any other standard input. */
+        PIPE,
+        NAMED_PIPE,
+        CONNECTIONS,
+        DATAGRAMS,
         FOLLOWED_FILE,
-        /** Rows are sent before it ends, and the spool has their only copy. */
-        UNREPEATABLE,
-        /** Rows are sent before it ends, and the feed resumes after its acknowledged rows. */
-        TOPIC
+        TOPIC;
+
+        /** Returns whether the user has named all of the input, and so vouches for it. */
+        boolean isFinite() {
+            return this == FILES || this == REDIRECTED_FILE;
+        }
+
+        /** Returns whether the producer outlives a run, so that the next one begins anywhere in its output. */
+        boolean joinsProducer() {
+            return this == NAMED_PIPE || this == CONNECTIONS || this == DATAGRAMS;
+        }
     }
 
     boolean writesSpool() {
-        return usesSpool && isUnbounded();
+        return usesSpool && mode != Mode.FILES;
     }
 
-    /** Returns whether the spool has the only copy of the rows that were read. */
-    boolean spoolsOnlyCopy() {
-        return usesSpool && (mode == Mode.REPEATABLE || mode == Mode.UNREPEATABLE);
+    /** Returns the options for a later input of the same command, about which {@code --from} says nothing. */
+    IngestOptions withoutDeclaredStart() {
+        ContinuityOptions laterContinuity = new ContinuityOptions(
+                continuity.gapPolicy(), continuity.overlap(), Timestamps.END, false, continuity.skipsCommittedSpans());
+        return new IngestOptions(
+                layoutOptions,
+                streams,
+                mode,
+                boundaries,
+                laterContinuity,
+                errorPolicy,
+                speed,
+                finalBoundary,
+                spoolRoot,
+                usesSpool,
+                spoolBoundaryDirectory,
+                boundaryDirectories);
     }
 
-    @Nullable
-    String findAnonymousPipeId() {
-        return inputId != null && inputId.startsWith(ANONYMOUS_PIPE_PREFIX) ? inputId : null;
-    }
-
-    boolean followsFileWithClock() {
-        return mode == Mode.FOLLOWED_FILE && boundaries.maxLag() != null;
-    }
-
-    boolean isPipeOrFollowedFile() {
-        return mode == Mode.REPEATABLE || mode == Mode.FOLLOWED_FILE;
-    }
-
-    boolean isUnbounded() {
-        return mode != Mode.FILES;
+    /** Returns the options for the capture of an {@code earlier} command. A bad row has not stopped the sender of a socket, so it is skipped. */
+    IngestOptions withEarlierInput(IngestOptions earlier) {
+        return new IngestOptions(
+                earlier.layoutOptions,
+                earlier.streams,
+                earlier.mode,
+                earlier.boundaries,
+                earlier.continuity.completeWith(continuity),
+                earlier.mode.joinsProducer() ? RejectionLog.ErrorPolicy.SKIP : earlier.errorPolicy,
+                Double.POSITIVE_INFINITY,
+                Timestamps.BEGINNING,
+                spoolRoot,
+                true,
+                spoolBoundaryDirectory,
+                boundaryDirectories);
     }
 }

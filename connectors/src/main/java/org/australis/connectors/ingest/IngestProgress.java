@@ -1,11 +1,11 @@
 package org.australis.connectors.ingest;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -13,10 +13,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.australis.client.source.PauseHandler;
+import org.australis.connectors.input.ConvertedRows;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Hole;
@@ -31,10 +34,11 @@ final class IngestProgress implements AutoCloseable {
     private final boolean waitsForDisk;
     private final AbandonedRowFile rejectedRows;
     private final AbandonedRowFile abandonedRows;
+    private final Function<String, AbandonedRowFile> rowFiles;
+    private volatile @Nullable AbandonedRowFile gapRows;
     /** Messages from the client's loop, which must not wait for standard error. */
     private final List<String> queuedMessages = new ArrayList<>();
 
-    private final Queue<Hole> newHoles = new ArrayDeque<>();
     private final Set<String> reportedMessages = new HashSet<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("ingest-progress").factory());
@@ -54,14 +58,11 @@ final class IngestProgress implements AutoCloseable {
     private String lastReport = "";
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the timer.
-    IngestProgress(
-            Consumer<String> messages,
-            AbandonedRowFile abandonedRows,
-            AbandonedRowFile rejectedRows,
-            boolean hasSpool) {
+    IngestProgress(Consumer<String> messages, Path spoolRoot, TableDefinition table, boolean hasSpool) {
         waitsForDisk = hasSpool;
-        this.rejectedRows = rejectedRows;
-        this.abandonedRows = abandonedRows;
+        rowFiles = suffix -> new AbandonedRowFile(spoolRoot, table, suffix, messages);
+        rejectedRows = rowFiles.apply(".rejected.jsonl");
+        abandonedRows = rowFiles.apply(ConvertedRows.ABANDONED_SUFFIX);
         this.messages = messages;
         timer.scheduleWithFixedDelay(
                 this::reportProgress, REPORT_INTERVAL_NANOS, REPORT_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
@@ -71,13 +72,10 @@ final class IngestProgress implements AutoCloseable {
         readRowCount += rowCount;
     }
 
-    synchronized void addSkippedRows(int rowCount) {
-        skippedRowCount += rowCount;
-    }
-
     synchronized String describeSkippedRows() {
         return (skippedRowCount == 0 ? "" : "; --resume skipped " + skippedRowCount + " rows of committed spans")
-                + abandonedRows.describeRows();
+                + abandonedRows.describeRows("abandoned spans")
+                + (gapRows == null ? "" : gapRows.describeRows("holes"));
     }
 
     synchronized long getAcknowledgedRowCount() {
@@ -88,12 +86,27 @@ final class IngestProgress implements AutoCloseable {
         retryWrite(() -> abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, this));
     }
 
+    synchronized void addSkippedRows(int rowCount) {
+        skippedRowCount += rowCount;
+    }
+
+    /** Stores rows of a span that stays a hole, in a file that only the runs of {@code inputId} write. */
+    void storeGapRows(Batch rows, @Nullable String inputId) {
+        AbandonedRowFile file = gapRows != null
+                ? gapRows
+                : rowFiles.apply(
+                        ".gap." + Objects.requireNonNullElseGet(inputId, RunDirectory::createUniqueName) + ".jsonl");
+        gapRows = file;
+        retryWrite(() ->
+                file.appendRows(rows, "rows are not sent, since the input may lack other rows of their span", this));
+    }
+
     /** Stores rows that leave a spool without being committed. */
     void storeRejectedRows(Batch rows, String cause) {
         retryWrite(() -> rejectedRows.appendRows(rows, cause, this));
     }
 
-    /** With a spool, it repeats {@code write} until it succeeds, since an exit would lose the rows that are read but not spooled. */
+    /** With a spool, it repeats {@code write} until it succeeds, since an exit would interrupt a pipe or a socket. */
     void retryWrite(Runnable write) {
         for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
             try {
@@ -147,23 +160,21 @@ final class IngestProgress implements AutoCloseable {
 
     /** Reports, once, a span that the cluster lacks and this run cannot send. It does not block. */
     synchronized void reportHole(Hole hole) {
-        String message = "the cluster lacks " + hole + ", as after a restore from a copy, and queries wait for it."
-                + " Ingest input that covers it with --resume. Only if its rows are gone, abandon it with ALTER STREAM ... PAUSE and RESUME";
+        Span span = hole.span();
+        String end = span.to() == Timestamps.END ? " --close" : " --until " + Timestamps.format(span.to());
+        String message = "the cluster lacks " + hole + ", and queries wait for it. Ingest files that have all of its"
+                + " rows, with --resume --from " + Timestamps.format(span.from()) + end
+                + ". If its rows are gone, run ALTER STREAM ... ABANDON HOLES";
         if (reportedMessages.add(message)) {
             queuedMessages.add(message);
-            newHoles.add(hole);
         }
     }
 
-    void reportSharedSpan(Span span) {
-        messages.accept(
-                "the rows before " + Timestamps.format(span.to())
-                        + " are divided between this input and another, as by a rotation. They are sent once both have been ingested as files");
-    }
-
-    /** Returns a reported hole that this method has not returned yet, or null. */
-    synchronized @Nullable Hole pollHole() {
-        return newHoles.poll();
+    void reportGap(Hole gap, boolean isAbandoned) {
+        messages.accept("the input is not known to cover " + gap + (isAbandoned ? ", so that span is abandoned" : ""));
+        if (!isAbandoned) {
+            reportHole(gap);
+        }
     }
 
     /** Writes the messages that {@link #reportHole} has queued. */
@@ -192,8 +203,14 @@ final class IngestProgress implements AutoCloseable {
         return commit;
     }
 
-    /** Throws TRIMMED if rows repeat committed spans, but could not be compared with the committed rows. */
-    synchronized void requireAllCompared() {
+    /** Throws if rows are in the file of a gap, or repeat committed spans but could not be compared with the committed rows. */
+    synchronized void requireAllAcknowledged() {
+        if (gapRows != null) {
+            throw new AustralisException(
+                    AustralisException.Code.TRIMMED,
+                    "the input has ended, but is not known to cover all of its time" + gapRows.describeRows("holes")
+                            + ". If no row precedes the input, pass --from");
+        }
         if (uncomparedRowCount > 0) {
             throw new AustralisException(
                     AustralisException.Code.TRIMMED,
@@ -211,7 +228,7 @@ final class IngestProgress implements AutoCloseable {
         if (firstFailure != null) {
             String advice = firstFailure.code() == AustralisException.Code.CONFLICT
                     ? ". Committed spans cannot change: input must repeat them exactly, or begin after them."
-                            + " Pass files that overlap in time to one command. With --resume, it sends only the other spans, and skips all rows of committed ones"
+                            + " Pass files that overlap in time to one command. With --resume, it sends only the other spans, and skips all rows of committed ones. With --on-overlap continue, such rows of live input are late"
                     : "";
             throw new AustralisException(firstFailure.code(), firstFailure.getMessage() + advice, firstFailure);
         }
@@ -232,10 +249,6 @@ final class IngestProgress implements AutoCloseable {
             TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
         }
         return unacknowledgedSegmentCount == 0;
-    }
-
-    synchronized boolean hasFailure() {
-        return firstFailure != null;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package org.australis.connectors.ingest;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -8,13 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
@@ -23,8 +19,6 @@ import org.australis.client.SourceOptions;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.io.Futures;
-import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
@@ -37,64 +31,23 @@ import org.jspecify.annotations.Nullable;
 final class IngestTarget {
     static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-    /** How long a pipe or socket waits for the cluster at the start, before it is spooled without it. */
-    static final Duration START_TIMEOUT = Duration.ofSeconds(5);
-
-    private static final String DESCRIPTION_SUFFIX = "description.v1.json";
-    private static final Duration DESCRIPTION_TIMEOUT = Duration.ofSeconds(3);
-
     private final AustralisClient client;
     private final Consumer<String> messages;
-    private final @Nullable StateFiles descriptionFiles;
 
-    /** The description with which the run has started. An earlier run has stored it, if {@link #hasStartedOffline}. */
+    /** The description with which the command has started. */
     private final TableDescription description;
 
-    private final FutureTask<TableDescription> firstRequest;
-    private final boolean hasStartedOffline;
     private volatile long nodeClockOffset = Timestamps.fromInstant(Instant.now()) - System.nanoTime();
     private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
     private final Map<String, StreamStatus> statuses = new ConcurrentHashMap<>();
-    /** Each stream that was created before this time is known once {@link #descriptionRequest} is done. */
+    /** Each stream that was created before this time is known. */
     private long descriptionNanos = System.nanoTime();
 
-    private Future<Boolean> descriptionRequest = CompletableFuture.completedFuture(true);
-
-    /** With {@code descriptionFiles}, it stores the table's description, and starts with a stored one if no node answers. */
-    IngestTarget(
-            AustralisClient client,
-            String table,
-            StreamSelection selection,
-            @Nullable StateFiles descriptionFiles,
-            Consumer<String> messages)
-            throws InterruptedException {
+    IngestTarget(AustralisClient client, String table, Consumer<String> messages) throws InterruptedException {
         this.client = client;
         this.messages = messages;
-        this.descriptionFiles = descriptionFiles;
-        firstRequest = new FutureTask<>(() -> fetchDescription(table));
-        Thread.ofVirtual().name("ingest-table").start(firstRequest);
-        TableDescription stored =
-                descriptionFiles == null || waitForResult(firstRequest, START_TIMEOUT.toNanos()) != null
-                        ? null
-                        : descriptionFiles.readObjects(DESCRIPTION_SUFFIX, TableDescription.class).stream()
-                                .filter(candidate -> selection.isCoveredBy(candidate.streams()))
-                                .findFirst()
-                                .orElse(null);
-        hasStartedOffline = stored != null;
-        description = stored != null ? stored : waitForFirstDescription();
+        description = fetchDescription(table);
         addStreams(description);
-        if (hasStartedOffline) {
-            messages.accept("no node answers; spooling the input with the table's stored definition");
-        }
-    }
-
-    boolean hasStartedOffline() {
-        return hasStartedOffline;
-    }
-
-    /** Returns whether a node has described the table. */
-    boolean isConfirmed() {
-        return firstRequest.state() == Future.State.SUCCESS;
     }
 
     TableDefinition getTable() {
@@ -105,11 +58,9 @@ final class IngestTarget {
         return description.creationTime();
     }
 
-    ClockSkewFilter createSkewFilter(@Nullable StateFiles stateFiles) {
-        return new ClockSkewFilter(
-                () -> isConfirmed() ? firstRequest.resultNow().definition() : getTable(),
-                () -> nodeClockOffset,
-                stateFiles);
+    /** Returns the later one of this machine's clock and a node's, since either may be wrong. */
+    long readLatestClock() {
+        return Math.max(Timestamps.fromInstant(Instant.now()), nodeClockOffset + System.nanoTime());
     }
 
     int getStreamCount() {
@@ -118,7 +69,7 @@ final class IngestTarget {
 
     /** Returns the stream that has {@code value} in the stream column. */
     StreamDescription getStream(@Nullable Object value) {
-        StreamDescription stream = value == null ? null : findStream(value, System.nanoTime(), Long.MAX_VALUE);
+        StreamDescription stream = value == null ? null : findStream(value, System.nanoTime());
         if (stream == null) {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND, "stream '" + value + "' " + describeUnknownStream());
@@ -147,12 +98,9 @@ final class IngestTarget {
         return groups;
     }
 
-    List<StreamDescription> selectStreams(StreamSelection selection) {
-        return selectStreams(selection.listNames((isConfirmed() ? confirmDescription() : description).streams()));
-    }
-
     /** Returns the named streams. Without names, it returns the table's only stream, or none if the rows must tell. */
-    List<StreamDescription> selectStreams(List<String> names) {
+    List<StreamDescription> selectStreams(StreamSelection selection) {
+        List<String> names = selection.listNames(description.streams());
         if (streamsByValue.isEmpty()) {
             throw AustralisException.invalid("table '" + getTable().name() + "' has no streams; " + describeCreation());
         }
@@ -186,18 +134,14 @@ final class IngestTarget {
         String unknownStreamCause = description.callerSites().isEmpty()
                 ? describeUnknownStream()
                 : "is not a stream of the token's sites " + description.callerSites();
-        // The later rows of a pipe or socket have no durable copy while one row waits for its stream.
-        long timeoutNanos = switch (options.mode()) {
-            case REPEATABLE, UNREPEATABLE -> DESCRIPTION_TIMEOUT.toNanos();
-            case FILES, FOLLOWED_FILE, TOPIC -> Long.MAX_VALUE;
-        };
+
         return new StreamAssigner(
                 getTable(),
                 streams.stream().filter(description::permitsStream).toList(),
                 streams.size() == 1 ? streams.getFirst() : null,
                 streams.size() == streamsByValue.size() ? unknownStreamCause : "is not listed in --stream",
                 (value, readNanos) -> {
-                    StreamDescription stream = findStream(value, readNanos, timeoutNanos);
+                    StreamDescription stream = findStream(value, readNanos);
                     return stream != null
                                     && description.permitsStream(stream)
                                     && options.streams().matchesStream(stream)
@@ -206,15 +150,8 @@ final class IngestTarget {
                 });
     }
 
-    /** Returns the status of a stream from before this ingest first sent to it. */
-    StreamStatus fetchInitialStatus(StreamDescription stream) throws InterruptedException {
-        StreamStatus known = statuses.get(stream.name());
-        return known != null ? known : retryCall(() -> fetchStatus(stream));
-    }
-
     /** Waits until each of {@code streams} has a status. An earlier one serves if the cluster gives no current one. */
     void refreshStatuses(List<StreamDescription> streams) throws InterruptedException {
-        confirmDescription();
         try {
             fetchStatuses();
         } catch (AustralisException exception) {
@@ -223,19 +160,15 @@ final class IngestTarget {
             }
         }
         for (StreamDescription stream : streams) {
-            fetchInitialStatus(stream);
+            if (!statuses.containsKey(stream.name())) {
+                retryCall(() -> fetchStatus(stream));
+            }
         }
     }
 
-    /** Makes {@link #refreshStatuses(List)} wait for current statuses of {@code streams}. */
-    void forgetStatuses(List<String> streams) {
-        streams.forEach(statuses::remove);
-    }
-
-    /** Returns the last status fetched, or null if no member of the stream's partition has answered. */
-    @Nullable
-    StreamStatus findStatus(String stream) {
-        return statuses.get(stream);
+    /** Returns the last status that {@link #refreshStatuses(List)} has fetched. */
+    StreamStatus getStatus(String stream) {
+        return Objects.requireNonNull(statuses.get(stream));
     }
 
     void refreshStatuses() throws InterruptedException {
@@ -253,76 +186,31 @@ final class IngestTarget {
         return client.openSource(getTable(), options.withAllRows());
     }
 
-    private @Nullable StreamDescription findStream(Object value, long readNanos, long timeoutNanos) {
+    /** Lists the streams again unless the last listing has begun after {@code readNanos}. It waits through an outage. */
+    private @Nullable StreamDescription findStream(Object value, long readNanos) {
         if (!streamsByValue.containsKey(value)) {
-            refreshStreams(readNanos, timeoutNanos);
+            refreshStreams(readNanos);
         }
         return streamsByValue.get(value);
     }
 
-    private synchronized void refreshStreams(long readNanos, long timeoutNanos) {
-        if (waitForDescription(timeoutNanos) && descriptionNanos - readNanos < 0) {
-            descriptionNanos = System.nanoTime();
-            FutureTask<Boolean> request = new FutureTask<>(() -> {
+    private synchronized void refreshStreams(long readNanos) {
+        try {
+            if (descriptionNanos - readNanos < 0) {
+                descriptionNanos = System.nanoTime();
                 addStreams(fetchDescription(getTable().name()));
-                return true;
-            });
-            descriptionRequest = request;
-            Thread.ofVirtual().name("ingest-streams").start(request);
-            waitForDescription(timeoutNanos);
+            }
+        } catch (InterruptedException | AustralisException exception) {
+            // The conversion of a row would take an AustralisException for a fault of that row.
+            throw new UncheckedIOException(
+                    new IOException("cannot list the streams: " + exception.getMessage(), exception));
         }
-    }
-
-    /** Returns false once the pending request is older than {@code timeoutNanos}, so an outage delays the input only once. */
-    private boolean waitForDescription(long timeoutNanos) {
-        return waitForResult(descriptionRequest, timeoutNanos - (System.nanoTime() - descriptionNanos)) != null;
     }
 
     private TableDescription fetchDescription(String table) throws InterruptedException {
         TableDescription current = retryCall(() -> client.describeTable(table));
         nodeClockOffset = current.clockTime() - System.nanoTime();
-        if (descriptionFiles != null) {
-            descriptionFiles.writeObject(DESCRIPTION_SUFFIX, current);
-        }
         return current;
-    }
-
-    private TableDescription waitForFirstDescription() {
-        return Objects.requireNonNull(waitForResult(firstRequest, Long.MAX_VALUE));
-    }
-
-    /** Waits for a node's description, and throws if the run has started with that of another table or definition. */
-    private TableDescription confirmDescription() {
-        TableDescription current = waitForFirstDescription();
-        if (hasStartedOffline) {
-            Map<String, String> ignoredOptions = Map.of(ClockSkew.OPTION, "");
-            if (current.creationTime() != getCreationTime()
-                    || !current.definition()
-                            .withOptions(ignoredOptions)
-                            .equals(getTable().withOptions(ignoredOptions))) {
-                throw new AustralisException(
-                        AustralisException.Code.NOT_FOUND,
-                        "table '" + getTable().name() + "' no longer has the stored definition with which this run has"
-                                + " started. The rows that it has read are in the spool; run the command again");
-            }
-            addStreams(current);
-        }
-        return current;
-    }
-
-    /** Returns null after the timeout. */
-    private static <T> @Nullable T waitForResult(Future<T> request, long timeoutNanos) {
-        try {
-            return request.get(timeoutNanos, TimeUnit.NANOSECONDS);
-        } catch (TimeoutException _) {
-            return null;
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE, "interrupted while listing the streams", exception);
-        } catch (ExecutionException exception) {
-            throw Futures.unwrapError(Objects.requireNonNull(exception.getCause()));
-        }
     }
 
     private void addStreams(TableDescription table) {

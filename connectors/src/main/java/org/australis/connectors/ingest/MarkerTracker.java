@@ -54,6 +54,11 @@ final class MarkerTracker {
         return LongStream.concat(marker.stream(), untimedBoundary.stream()).max();
     }
 
+    /** Declares that an earlier run may have read more markers of one connection than of another. */
+    void assumeMissedMarkers() {
+        untimedMarkers.assumeShift();
+    }
+
     private void countMarker(long time, long connection) {
         Tally tally = incompleteMarkers.merge(
                 time,

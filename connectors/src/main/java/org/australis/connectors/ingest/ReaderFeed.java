@@ -1,21 +1,18 @@
 package org.australis.connectors.ingest;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
+import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.ReadActivity;
 import org.australis.connectors.input.Rejection;
-import org.australis.connectors.input.ReplacedFileException;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
-/** The feed of files, standard input or a listener. */
+/** The feed of files or of a {@link LiveInput}. */
 final class ReaderFeed implements RowFeed {
     /** A reader that stays idle this long has read what had arrived before. It exceeds the poll interval of a followed file. */
     private static final long MIN_IDLE_NANOS = 45 * Timestamps.MILLISECOND;
@@ -23,20 +20,12 @@ final class ReaderFeed implements RowFeed {
     private final InputReader reader;
     private final BoundaryOptions options;
     private final ChunkFilter chunkFilter;
-
-    /** Gets the rows of live input and the boundary after them, before either is returned. */
-    private final ObjLongConsumer<Batch> inputVerifier;
-
-    /** Tells whether rows may wait outside the reader, as in the successor of a rotated file. */
-    private final BooleanSupplier mayHaveUnreadInput;
+    private final @Nullable LiveInput liveInput;
 
     /** Null for files, which are read whole and so have no late rows. */
     private final @Nullable DisorderFilter filter;
 
-    /** Without a spool, a rotation ends the input, so that the rows that wait for a boundary are sent before it fails. */
-    private final boolean endsAtRotation;
-
-    private @Nullable ReplacedFileException rotation;
+    private ReadState state;
     private long latestMarker = Timestamps.BEGINNING;
     private long idlePeriod = ReadActivity.BUSY;
     private long idleCheckNanos = System.nanoTime();
@@ -45,50 +34,66 @@ final class ReaderFeed implements RowFeed {
     /** The clock applies from then on, so that a sender has time to connect. */
     private final long clockStartNanos;
 
-    ReaderFeed(
+    private ReaderFeed(
             InputReader reader,
             @Nullable DisorderFilter filter,
             BoundaryOptions options,
             ChunkFilter chunkFilter,
-            ObjLongConsumer<Batch> inputVerifier,
-            BooleanSupplier mayHaveUnreadInput,
-            boolean endsAtRotation) {
-        this.mayHaveUnreadInput = mayHaveUnreadInput;
-        this.inputVerifier = inputVerifier;
-        this.endsAtRotation = endsAtRotation;
+            @Nullable LiveInput liveInput,
+            ReadState start) {
+        this.liveInput = liveInput;
         this.chunkFilter = chunkFilter;
         this.reader = reader;
         this.filter = filter;
         this.options = options;
-        clockStartNanos = System.nanoTime()
-                + Objects.requireNonNullElse(options.maxLag(), Duration.ZERO).toNanos();
+        state = start;
+        if (filter != null) {
+            filter.restoreState(start.times());
+        }
+        clockStartNanos = System.nanoTime() + Objects.requireNonNullElse(options.maxLagNanos(), 0L);
+    }
+
+    /** {@code inputs} begin at {@code start}. */
+    static RowFeed.Factory createFactory(
+            IngestOptions options, List<Input> inputs, @Nullable LiveInput liveInput, ReadState start) {
+        BoundaryOptions boundaries = options.boundaries();
+        return (table, layout, streams, chunkFilter) -> {
+            DisorderFilter filter = options.mode() == IngestOptions.Mode.FILES
+                    ? null
+                    : boundaries.createFilter(table, layout, chunkFilter);
+            InputReader reader = new InputReader(table, layout, inputs, _ -> streams);
+            return new ReaderFeed(reader, filter, boundaries, chunkFilter, liveInput, start);
+        };
     }
 
     @Override
     public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException {
-        RowChunk chunk = pollChunk(timeoutNanos);
+        RowChunk chunk = Objects.requireNonNullElse(reader.pollChunk(timeoutNanos), RowChunk.EMPTY);
         if (filter == null) {
             chunk = chunkFilter.filterChunk(chunk);
             latestMarker = Math.max(latestMarker, chunk.getMarker().orElse(Timestamps.BEGINNING));
             chunk.getRejections().forEach(rejections);
             return chunk.getRows();
         }
+        if (liveInput != null) {
+            liveInput.takeLosses().forEach(rejections);
+        }
         Batch rows = filter.filterRows(chunk, rejections);
         followClock(filter);
-        inputVerifier.accept(rows, filter.getBoundary());
+        state = state.addChunk(chunk, filter.getState());
         return rows;
     }
 
-    @Override
-    public List<Batch> drainRows(Consumer<Rejection> rejections) throws InterruptedException {
-        return reader.drainChunks().stream()
-                .map(chunk -> Objects.requireNonNull(filter).filterRows(chunk, rejections))
-                .toList();
+    /** Returns the state after the rows that {@link #pollRows} has returned. */
+    ReadState getState() {
+        return state;
     }
 
-    @Override
-    public void consumeInput() {
-        reader.consumeInput();
+    /** Declares that no run needs the bytes of the returned rows again. */
+    void releaseBytes() {
+        if (liveInput != null) {
+            liveInput.releaseBytes(state);
+        }
     }
 
     @Override
@@ -100,15 +105,23 @@ final class ReaderFeed implements RowFeed {
     }
 
     @Override
-    public boolean hasEnded() {
-        return reader.hasEnded() || rotation != null;
+    public long getCompleteFrom() {
+        return state.times().precedingRowsEnd();
     }
 
     @Override
-    public void finishInput() {
-        if (rotation != null) {
-            throw rotation;
-        }
+    public long getStartBoundary() {
+        return filter == null ? Timestamps.END : filter.getStartBoundary();
+    }
+
+    @Override
+    public boolean hasEnded() {
+        return reader.hasEnded();
+    }
+
+    @Override
+    public boolean keepsIncompleteBlock() {
+        return liveInput != null && !liveInput.hasProducerEnded();
     }
 
     @Override
@@ -116,28 +129,16 @@ final class ReaderFeed implements RowFeed {
         reader.close();
     }
 
-    private RowChunk pollChunk(long timeoutNanos) throws InterruptedException {
-        try {
-            return Objects.requireNonNullElse(reader.pollChunk(timeoutNanos), RowChunk.EMPTY);
-        } catch (ReplacedFileException exception) {
-            if (!endsAtRotation) {
-                throw exception;
-            }
-            rotation = exception;
-            return RowChunk.EMPTY;
-        }
-    }
-
     /** The clock never passes a backlog: a reading counts only if no input arrives until the next one. */
     private void followClock(DisorderFilter target) {
         long nowNanos = System.nanoTime();
-        if (nowNanos - idleCheckNanos >= MIN_IDLE_NANOS && nowNanos - clockStartNanos >= 0) {
+        if (options.maxLagNanos() != null
+                && nowNanos - idleCheckNanos >= MIN_IDLE_NANOS
+                && nowNanos - clockStartNanos >= 0) {
+            boolean mayHaveUnreadBytes = liveInput != null && liveInput.mayHaveUnreadBytes();
             long period = reader.getIdlePeriod();
-            if (period != ReadActivity.BUSY
-                    && period == idlePeriod
-                    && options.maxLag() != null
-                    && !mayHaveUnreadInput.getAsBoolean()) {
-                target.advanceBoundary(clockBoundary, DisorderFilter.CLOCK_ORIGIN);
+            if (period != ReadActivity.BUSY && period == idlePeriod && !mayHaveUnreadBytes) {
+                target.advanceClockBoundary(clockBoundary);
             }
             idlePeriod = period;
             clockBoundary = options.computeClockBoundary();

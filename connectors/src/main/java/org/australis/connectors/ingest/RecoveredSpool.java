@@ -1,79 +1,77 @@
 package org.australis.connectors.ingest;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.stream.LongStream;
+import java.util.stream.Collectors;
 import org.australis.client.Source;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
-/** The open spool of an ended run. Its source sends the segments again, and the run that has opened it takes the held rows. */
+/** The open spool of an ended run. Its source sends the segments again, and the run that has opened it takes the held rows of its streams. */
 final class RecoveredSpool {
     final RunDirectory directory;
     final Source source;
+    final RunDirectory.InputState inputState;
+    final @Nullable InputCursor cursor;
     final CompletableFuture<Void> completion;
-    RunDirectory.@Nullable InputState inputState;
-    /** The rows that no segment has and that this run has not taken, by stream. */
-    final Map<String, Batch> heldRows;
-    /** The end of all held rows, including the taken ones. */
-    private long heldEnd;
 
-    RecoveredSpool(RunDirectory directory, Source source, Map<String, Batch> heldRows) {
+    /** The rows that no segment has and that this run has not taken, by stream. */
+    final Map<String, Batch> heldRows = new HashMap<>();
+
+    /** The nanosecond after the latest held row of any stream. */
+    final long heldEnd;
+
+    /** The nanosecond after the latest taken row. */
+    private long takenEnd = Timestamps.BEGINNING;
+
+    RecoveredSpool(RunDirectory directory, Source source) {
         this.directory = directory;
         this.source = source;
-        this.heldRows = heldRows;
         completion = source.getRecoveryCompletion();
+        heldEnd = findRowsEnd(source.getRecovery().heldRows());
         inputState = directory.readInputState();
-        heldEnd = streamHeldTimes().map(time -> time + 1).max().orElse(Timestamps.BEGINNING);
+        cursor = source.getRecovery().cursor().isEmpty()
+                ? null
+                : InputCursor.decodeCursor(source.getRecovery().cursor());
     }
 
-    /** Returns the time of the earliest row that is not taken, or END. */
-    long findHeldStart() {
-        return streamHeldTimes().min().orElse(Timestamps.END);
+    /** The rows stay in the spool until a boundary has passed them, so a crash of this run leaves them to the next. */
+    Batch takeHeldRows(String stream) {
+        Batch rows = Objects.requireNonNullElse(heldRows.remove(stream), Batch.EMPTY);
+        takenEnd = Math.max(takenEnd, findRowsEnd(rows));
+        return rows;
     }
 
-    boolean hasFailure(RunDirectory.Failure failure) {
-        return inputState != null && inputState.failure() == failure;
+    /** Returns the end of the last segment of each stream. */
+    Map<String, StreamHistory> listHistories() {
+        return source.getRecovery().boundaries().entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        entry -> new StreamHistory(entry.getValue(), List.of(), inputState.inputId())));
     }
 
-    /** Stores that no run may send the held rows. */
-    void markCorrected() {
-        RunDirectory.InputState state = Objects.requireNonNull(inputState);
-        inputState = new RunDirectory.InputState(
-                state.firstRowTime(),
-                state.firstRowHash(),
-                state.hasMarkers(),
-                RunDirectory.Failure.CORRECTED,
-                state.pipeId());
-        directory.storeInputState(inputState);
-    }
-
-    /** Moves the held rows to the file of rejected rows. */
-    void rejectHeldRows(IngestProgress progress, String cause) {
-        if (!heldRows.isEmpty()) {
-            progress.storeRejectedRows(Batch.concatenate(List.copyOf(heldRows.values())), cause);
-            source.releaseHeldRows(Timestamps.END);
-            source.sync();
-            heldRows.clear();
-            heldEnd = Timestamps.BEGINNING;
-        }
+    boolean hasTakenRows() {
+        return takenEnd != Timestamps.BEGINNING;
     }
 
     boolean isAcknowledged() {
         return completion.state() == Future.State.SUCCESS;
     }
 
-    /** Returns whether the spool has nothing left, given that the taken rows before {@code sentTime} are in segments. */
+    /** Returns whether the spool has nothing left, given that the taken rows before {@code sentTime} are in segments or files. */
     boolean isFinished(long sentTime) {
-        return isAcknowledged() && heldRows.isEmpty() && heldEnd <= sentTime;
+        return isAcknowledged() && heldRows.isEmpty() && takenEnd <= sentTime;
     }
 
-    private LongStream streamHeldTimes() {
-        return heldRows.values().stream().flatMapToLong(rows -> Arrays.stream(rows.times(), 0, rows.rowCount()));
+    private static long findRowsEnd(Batch rows) {
+        return Arrays.stream(rows.times(), 0, rows.rowCount())
+                .map(time -> time + 1)
+                .reduce(Timestamps.BEGINNING, Math::max);
     }
 }

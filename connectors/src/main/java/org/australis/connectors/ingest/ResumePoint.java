@@ -1,9 +1,8 @@
 package org.australis.connectors.ingest;
 
-import java.util.List;
-import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 
 /**
  * What exists of a stream when a run begins to send to it. Only the cluster says what is committed: a spool adds its
@@ -12,21 +11,31 @@ import org.australis.core.time.Timestamps;
  * @param boundary the end of the last span that is committed or that an earlier run has recorded
  * @param presentSpans the committed spans and those of spooled segments
  * @param abandonedSpans the spans in which the record can have no row, apart from those of spooled segments
- * @param emptySpans the spans that an earlier run has sent without rows
+ * @param history what the runs of this machine have sent or spooled
  * @param sentEnd a time after every span that any source has sent. It is after {@code boundary} if a restore has lost
  *     spans that this machine does not know.
+ * @param heldEnd the nanosecond after the latest row that the input of {@code boundary} has left in a spool, or BEGINNING
  */
-record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, SpanSet emptySpans, long sentEnd) {
-    /** Returns the spans before {@link #sentEnd} that only the input can supply. */
-    List<Span> listMissingSpans() {
-        return presentSpans.findGaps(Timestamps.BEGINNING, sentEnd);
-    }
-
+record ResumePoint(
+        long boundary,
+        SpanSet presentSpans,
+        SpanSet abandonedSpans,
+        StreamHistory history,
+        long sentEnd,
+        long heldEnd,
+        StreamStatus status) {
     boolean isPresent(long time) {
         return presentSpans.contains(time, time + 1);
     }
 
     boolean isAbandoned(long time) {
         return abandonedSpans.contains(time, time + 1);
+    }
+
+    /** Returns whether the stream has had no input, so that there is none to continue. */
+    boolean isUnused() {
+        return abandonedSpans.contains(Timestamps.BEGINNING, boundary)
+                && history.boundary() == Timestamps.BEGINNING
+                && heldEnd == Timestamps.BEGINNING;
     }
 }

@@ -1,13 +1,11 @@
 package org.australis.connectors.ingest;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
-import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are ready to be sorted, and the boundary that they have reached. One thread may call it. */
@@ -21,14 +19,6 @@ public interface RowFeed extends AutoCloseable {
     /** Returns the next rows, which may be none, and passes on the bad and late ones. */
     Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException;
 
-    /** Called just before returned rows are spooled. Until the first call, a pipe keeps them for the next run. */
-    default void consumeInput() {}
-
-    /** Stops reading, and returns the rows that were read ahead of {@link #pollRows}. */
-    default List<Batch> drainRows(Consumer<Rejection> rejections) throws InterruptedException {
-        return List.of();
-    }
-
     /** Returns the time before which all rows have been returned. */
     long getBoundary();
 
@@ -39,18 +29,19 @@ public interface RowFeed extends AutoCloseable {
         return false;
     }
 
-    /** Returns the time from which the feed has every row, or END if only its rows tell. */
-    default long getInputStart() {
-        return Timestamps.END;
+    /** Returns the time from which the feed and its earlier runs have every row of the producer, or END while that is unknown. */
+    long getCompleteFrom();
+
+    /** Like {@link DisorderFilter#getStartBoundary}. */
+    long getStartBoundary();
+
+    /** Returns false if an early row does not show that the feed has all later ones, as for partitions that begin at unrelated offsets. */
+    default boolean mayRepeatInput() {
+        return true;
     }
 
-    /** Returns the time before which the feed may have only some of its producers' rows. It holds once the feed has a boundary. */
-    default long getIncompleteEnd() {
-        return Timestamps.BEGINNING;
-    }
-
-    /** Returns why the feed may lack rows between those of an earlier run and its own, or null. */
-    default @Nullable String describeMissingInput() {
+    /** Returns the {@link InputCursor#inputId} of a feed that stores its own position, once it has a boundary; or null. */
+    default @Nullable String getInputId() {
         return null;
     }
 

@@ -3,12 +3,13 @@ package org.australis.connectors.ingest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
@@ -18,22 +19,8 @@ import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Cuts released rows into segments. A stream's first segment begins at its resume point, so new input continues the
- * stream, or at its first row if that is earlier, so the cluster compares repeated input with what it holds. Streams of
- * one region that have the same span share a segment.
- */
+/** Cuts released rows into the segments that each {@link StreamCursor} selects. Streams of one region that have the same span share a segment. */
 final class SegmentCutter {
-    private final TableDefinition table;
-    private final boolean skipsPresentSpans;
-    private final Map<Object, StreamCursor> cursorsByValue = new LinkedHashMap<>();
-    private @Nullable Object defaultStreamValue;
-    private long inputStart = Timestamps.END;
-    private long minInputStart = Timestamps.BEGINNING;
-    private long inputRowsEnd = Timestamps.BEGINNING;
-    private long inputEnd = Timestamps.END;
-    private boolean mayHaveExcludedRows;
-
     /**
      * All rows of {@code streams} in {@code [from, to)}.
      *
@@ -41,14 +28,45 @@ final class SegmentCutter {
      */
     record Segment(List<String> streams, long from, long to, Batch rows, boolean endsResend) {}
 
+    /** A span after the resume point of streams of one region that is not sent. Unless it {@code hasEnded}, the next step may extend it. */
+    record Gap(String region, Span span, boolean hasEnded) {}
+
+    /** Why a row is in no segment. */
+    enum Omission {
+        /** Its span is abandoned, or its stream is closed. */
+        ABANDONED,
+        /** Its span is present, and {@code --resume} skips it. */
+        SKIPPED,
+        /** Its span is present, and the input has too little of that span for a comparison. */
+        UNCOMPARED,
+        /** The input is not known to have the other rows of its span. */
+        IN_GAP
+    }
+
+    /** What takes every stream to one boundary. */
+    record Step(List<Segment> segments, Map<Gap, List<String>> streamsByGap, Map<Omission, Batch> omittedRows) {}
+
     private record GroupKey(String region, Span span) {}
 
     private record Group(Span span, List<StreamCursor> cursors, IntArrayList rows) {}
 
+    private final TableDefinition table;
+    private final Continuity continuity;
+    private final boolean skipsPresentSpans;
+
+    /** Whether the new rows of a closed stream are omitted while another stream is open. Otherwise the cluster refuses them. */
+    private final boolean omitsClosedStreams;
+
+    private final Map<Object, StreamCursor> cursorsByValue = new LinkedHashMap<>();
+    private @Nullable Object defaultStreamValue;
+    private boolean hasOpenStream;
+
     /** With {@code skipsPresentSpans}, no segment overlaps a span that is present at its stream's resume point. */
-    SegmentCutter(TableDefinition table, boolean skipsPresentSpans) {
+    SegmentCutter(TableDefinition table, Continuity continuity, boolean skipsPresentSpans, boolean omitsClosedStreams) {
         this.table = table;
+        this.continuity = continuity;
         this.skipsPresentSpans = skipsPresentSpans;
+        this.omitsClosedStreams = omitsClosedStreams;
     }
 
     /** Sets the stream of all rows, if the table has no stream column. */
@@ -58,18 +76,22 @@ final class SegmentCutter {
 
     /** Makes a stream take part in all later segments. */
     void addStream(StreamDescription stream, ResumePoint resumePoint) {
-        cursorsByValue.put(
-                StreamAssigner.convertStreamName(table, stream.name()),
-                new StreamCursor(stream, resumePoint, skipsPresentSpans));
+        StreamCursor cursor = new StreamCursor(stream, resumePoint, continuity);
+        cursorsByValue.put(StreamAssigner.convertStreamName(table, stream.name()), cursor);
+        hasOpenStream |= !cursor.isClosed();
     }
 
     Collection<StreamCursor> listCursors() {
         return cursorsByValue.values();
     }
 
+    boolean isExtending() {
+        return listCursors().stream().allMatch(StreamCursor::isExtending);
+    }
+
     /** Returns the smallest boundary of the streams' resume points. */
     long findResumeBoundary() {
-        return cursorsByValue.values().stream()
+        return listCursors().stream()
                 .mapToLong(cursor -> cursor.resumePoint.boundary())
                 .min()
                 .orElse(Timestamps.BEGINNING);
@@ -90,87 +112,85 @@ final class SegmentCutter {
         return cursorsByValue.get(readStreamValue(rows, row));
     }
 
-    /** Extends the time that the input covers by rows that were read, whether or not they are sent. */
-    void recordInput(Batch rows) {
+    /** Returns whether the record can have no row of a stream at {@code time}. */
+    boolean isAbandoned(StreamCursor cursor, long time) {
+        ResumePoint point = cursor.resumePoint;
+        return point.isAbandoned(time)
+                || (omitsClosedStreams
+                        && hasOpenStream
+                        && cursor.isClosed()
+                        && time >= point.status().rowsEnd()
+                        && point.isPresent(time));
+    }
+
+    /** Finds the repeated ones among the input's own rows of the next step. */
+    void findRepetitions(Batch rows) {
+        if (isExtending()) {
+            return;
+        }
         for (int row = 0; row < rows.rowCount(); row++) {
-            inputStart = Math.min(inputStart, rows.times()[row]);
-            inputRowsEnd = Math.max(inputRowsEnd, rows.times()[row] + 1);
+            StreamCursor cursor = Objects.requireNonNull(findCursor(rows, row));
+            long time = rows.times()[row];
+            if (cursor.resumePoint.isPresent(time)
+                    && !isAbandoned(cursor, time)
+                    && time >= continuity.getAvailableFrom(cursor.resumePoint)) {
+                continuity.recordRepetition();
+                if (!skipsPresentSpans) {
+                    cursor.repeatFrom(time);
+                }
+            }
         }
     }
 
-    /** Declares that the input has every row from {@code time} on. */
-    void recordInputStart(long time) {
-        inputStart = Math.min(inputStart, time);
-    }
-
-    /** Declares that the input lacks rows before {@code time}, even if it begins earlier. */
-    void limitInputStart(long time) {
-        minInputStart = time;
-    }
-
-    /** Returns the nanosecond after the latest row read, or BEGINNING. */
-    long getInputRowsEnd() {
-        return inputRowsEnd;
-    }
-
-    /** Returns the start of the time that the input covers, or END. */
-    long getInputStart() {
-        return Math.max(inputStart, minInputStart);
-    }
-
-    /** Declares that the input ends after its last row, or at {@code boundary} if that is later. */
-    void endInput(long boundary) {
-        inputEnd = Math.max(boundary, inputRowsEnd);
-    }
-
-    /** Omits the missing parts of {@code span} and their rows from all segments, and returns whether there are any. */
-    boolean excludeMissingSpan(Span span) {
-        boolean isMissing = false;
-        for (StreamCursor cursor : cursorsByValue.values()) {
-            isMissing |= excludeMissingSpan(cursor, span);
-        }
-        return isMissing;
-    }
-
-    boolean excludeMissingSpan(StreamCursor cursor, Span span) {
-        boolean isMissing = cursor.excludeMissingSpan(span);
-        mayHaveExcludedRows |= isMissing;
-        return isMissing;
-    }
-
-    private Batch removeExcludedRows(Batch rows) {
-        return selectRows(
-                rows,
-                IntArrayList.toList(IntStream.range(0, rows.rowCount())
-                        .filter(row ->
-                                !Objects.requireNonNull(findCursor(rows, row)).isExcluded(rows.times()[row]))));
-    }
-
-    /** Returns the segments that take every stream to the boundary {@code to}, given all remaining rows before it. */
-    List<Segment> cutSegments(Batch releasedRows, long to) {
-        Batch rows = mayHaveExcludedRows ? removeExcludedRows(releasedRows) : releasedRows;
+    /** Returns the step to the boundary {@code to}, given all remaining rows before it. */
+    Step cutStep(Batch rows, long to) {
+        boolean sendsAllRows = isExtending();
         Map<GroupKey, Group> groups = new LinkedHashMap<>();
-        Map<Object, List<Group>> groupsByValue = new HashMap<>();
-        cursorsByValue.forEach((value, cursor) -> {
-            for (Span span : cursor.takeSpans(to, getInputStart(), inputEnd)) {
+        Map<Gap, List<String>> streamsByGap = new LinkedHashMap<>();
+        Map<StreamCursor, List<Group>> groupsByCursor = new HashMap<>();
+        // A gap of any stream shows that an unused one may have lost rows too, so those come last.
+        List<StreamCursor> cursors = new ArrayList<>(listCursors());
+        cursors.sort(Comparator.comparing(cursor -> !sendsAllRows && cursor.resumePoint.isUnused()));
+        for (StreamCursor cursor : cursors) {
+            boolean wasExtending = cursor.isExtending();
+            for (Span span : cursor.takeSpans(to)) {
                 Group group = groups.computeIfAbsent(
                         new GroupKey(cursor.stream.region(), span),
                         _ -> new Group(span, new ArrayList<>(), new IntArrayList()));
                 group.cursors().add(cursor);
-                groupsByValue.computeIfAbsent(value, _ -> new ArrayList<>(1)).add(group);
+                groupsByCursor.computeIfAbsent(cursor, _ -> new ArrayList<>(1)).add(group);
             }
-        });
-        for (int row = 0; row < rows.rowCount() && groups.size() > 1; row++) {
-            List<Group> candidates = Objects.requireNonNull(groupsByValue.get(readStreamValue(rows, row)));
+            Span gapSpan = wasExtending ? null : cursor.findGap();
+            if (gapSpan != null) {
+                Gap gap = new Gap(cursor.stream.region(), gapSpan, cursor.isExtending());
+                streamsByGap.computeIfAbsent(gap, _ -> new ArrayList<>()).add(cursor.stream.name());
+            }
+        }
+        boolean hasOneSegment = sendsAllRows && groups.size() == 1;
+        Map<Omission, IntArrayList> omittedIndexes = new EnumMap<>(Omission.class);
+        for (int row = 0; row < rows.rowCount() && !hasOneSegment; row++) {
+            StreamCursor cursor = Objects.requireNonNull(findCursor(rows, row));
+            long time = rows.times()[row];
+            Omission omission = sendsAllRows ? null : findOmission(cursor, time);
+            if (omission != null) {
+                omittedIndexes
+                        .computeIfAbsent(omission, _ -> new IntArrayList())
+                        .add(row);
+                continue;
+            }
+            List<Group> candidates = Objects.requireNonNull(groupsByCursor.get(cursor));
             int index = 0;
-            while (candidates.get(index).span().to() <= rows.times()[row]) {
+            while (candidates.get(index).span().to() <= time) {
                 index++;
             }
             candidates.get(index).rows().add(row);
         }
-        return groups.values().stream()
-                .map(group -> createSegment(group, groups.size() == 1 ? rows : selectRows(rows, group.rows())))
+        Map<Omission, Batch> omittedRows = new EnumMap<>(Omission.class);
+        omittedIndexes.forEach((omission, indexes) -> omittedRows.put(omission, selectRows(rows, indexes)));
+        List<Segment> segments = groups.values().stream()
+                .map(group -> createSegment(group, hasOneSegment ? rows : selectRows(rows, group.rows())))
                 .toList();
+        return new Step(segments, streamsByGap, omittedRows);
     }
 
     static Batch selectRows(Batch rows, IntArrayList indexes) {
@@ -178,6 +198,19 @@ final class SegmentCutter {
             return rows;
         }
         return indexes.isEmpty() ? Batch.EMPTY : rows.gather(indexes.elements(), indexes.size());
+    }
+
+    private @Nullable Omission findOmission(StreamCursor cursor, long time) {
+        if (isAbandoned(cursor, time)) {
+            return Omission.ABANDONED;
+        } else if (cursor.isSent(time)) {
+            return null;
+        } else if (cursor.resumePoint.isPresent(time)) {
+            return skipsPresentSpans && time >= continuity.getAvailableFrom(cursor.resumePoint)
+                    ? Omission.SKIPPED
+                    : Omission.UNCOMPARED;
+        }
+        return Omission.IN_GAP;
     }
 
     private static Segment createSegment(Group group, Batch rows) {

@@ -1,11 +1,14 @@
 package org.australis.connectors.ingest;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the spools of this machine in the {@link StateFiles}. A run so finds those of another {@code --spool}, and detects
@@ -35,12 +38,11 @@ final class SpoolRegistry {
 
     /** Call it before anything of {@code streams} is spooled. */
     void registerStreams(RunDirectory directory, List<String> streams) {
-        if (!streams.isEmpty()) {
-            directory.addStreams(streams);
-            List<String> lines = streams.stream().map(RunDirectory::encodeName).toList();
-            // A run with another --spool could not delete a copy in this one's.
-            files.writeFirstCopy(RUN_PREFIX + directory.getName(), path -> LineFiles.appendLines(path, lines));
-        }
+        List<String> lines = streams.stream().map(RunDirectory::encodeName).toList();
+        directory.addStreams(lines);
+        // A run with another --spool could not delete a copy in this one's.
+        StateFiles.appendToFile(
+                files.listWritablePaths(RUN_PREFIX + directory.getName()).getFirst(), lines);
     }
 
     void deleteSpool(RunDirectory directory) {
@@ -48,9 +50,14 @@ final class SpoolRegistry {
         directory.deleteFiles();
     }
 
-    /** Returns the directories of running and ended runs, newest first. */
+    /** Returns the directories of running and ended runs, oldest first. */
     List<RunDirectory> listDirectories() {
         return RunDirectory.listExisting(listRoots(), table);
+    }
+
+    /** Returns the captures of running and ended runs, oldest first. */
+    List<CaptureDirectory> listCaptures() {
+        return CaptureDirectory.listExisting(listRoots(), table);
     }
 
     /** Throws CORRUPT if a registered spool of one of {@code streams} is missing. */
@@ -72,6 +79,42 @@ final class SpoolRegistry {
                 }
             }
         }
+    }
+
+    /** A cursor outlives its spool in the directory of its capture or, for a followed file, in the state files. */
+    @Nullable
+    InputCursor readCursor(String key) {
+        if (!Path.of(key).isAbsolute()) {
+            return findCapture(key).map(CaptureDirectory::readCursor).orElse(null);
+        }
+        return files.listCopies(formatCursorSuffix(key)).stream()
+                .flatMap(path -> Stream.ofNullable(StateFiles.readFile(path, InputCursor.class)))
+                .max(Comparator.comparingLong(InputCursor::sequenceNumber))
+                .orElse(null);
+    }
+
+    /** Stores {@code cursor} unless a later one is stored. The caller has the spool open in which it is durable. */
+    void storeCursor(InputCursor cursor) {
+        InputCursor stored = readCursor(cursor.key());
+        if (stored != null && stored.sequenceNumber() >= cursor.sequenceNumber()) {
+            return;
+        }
+        if (Path.of(cursor.key()).isAbsolute()) {
+            files.listWritablePaths(formatCursorSuffix(cursor.key()))
+                    .forEach(path -> StateFiles.replaceFile(path, cursor));
+        } else {
+            findCapture(cursor.key()).ifPresent(directory -> directory.storeCursor(cursor));
+        }
+    }
+
+    private Optional<CaptureDirectory> findCapture(String name) {
+        return listCaptures().stream()
+                .filter(directory -> directory.getName().equals(name))
+                .findFirst();
+    }
+
+    private static String formatCursorSuffix(String key) {
+        return "cursor-" + StateFiles.computeDigest(key) + ".v1.json";
     }
 
     private List<Path> listRoots() {

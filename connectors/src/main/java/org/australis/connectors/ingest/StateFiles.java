@@ -1,24 +1,26 @@
 package org.australis.connectors.ingest;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.australis.connectors.input.LineFiles;
+import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
 import org.australis.runtime.Directories;
 import org.australis.runtime.security.SecretFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Locates the files {@code TABLE.CREATION_TIME.SUFFIX} that the runs of one machine share. They are read from all
@@ -28,42 +30,39 @@ final class StateFiles {
     private final List<Path> directories = new ArrayList<>();
     private final List<Path> writableDirectories = new ArrayList<>();
     private final String prefix;
-    private final Consumer<String> messages;
-    private boolean hasReportedFailure;
 
-    /** Writes one copy of a file. */
-    interface CopyWriter {
-        void writeCopy(Path path) throws IOException;
-    }
-
-    /** {@code key} is the creation time of the table, except for files that are read before it is known. */
-    StateFiles(IngestOptions options, String table, String key, Consumer<String> messages) {
-        this.messages = messages;
+    /** {@code key} is the creation time of the table, except for files that are used before it is known. Fails if the state is unreadable or cannot be written. */
+    StateFiles(IngestOptions options, String table, String key) {
         prefix = URLEncoder.encode(table, StandardCharsets.UTF_8) + "." + key + ".";
         for (List<Path> alternatives : List.of(
                 options.boundaryDirectories(),
                 Stream.ofNullable(options.spoolBoundaryDirectory()).toList())) {
-            directories.addAll(alternatives);
             alternatives.stream()
                     .filter(StateFiles::tryCreateDirectory)
                     .findFirst()
                     .ifPresent(writableDirectories::add);
+            alternatives.stream().filter(Files::isDirectory).forEach(directories::add);
         }
+        if (writableDirectories.isEmpty()) {
+            throw new UncheckedIOException(new IOException("cannot store the boundaries of the streams in any of "
+                    + options.boundaryDirectories() + "; pass a writable directory with --spool"));
+        }
+        List<String> _ = listSuffixes("");
     }
 
     /** Returns the copies that exist. */
     List<Path> listCopies(String suffix) {
         return directories.stream()
                 .map(directory -> directory.resolve(prefix + suffix))
-                .filter(Files::exists)
+                .filter(path -> !Files.notExists(path))
                 .toList();
     }
 
     /** Returns the suffixes of the existing files and directories that begin with {@code suffixStart}. */
     List<String> listSuffixes(String suffixStart) {
         return directories.stream()
-                .flatMap(directory ->
-                        Stream.ofNullable(directory.toFile().list()).flatMap(Stream::of))
+                .flatMap(directory -> listDirectory(directory).stream())
+                .map(path -> String.valueOf(path.getFileName()))
                 .filter(name -> name.startsWith(prefix + suffixStart))
                 .map(name -> name.substring(prefix.length()))
                 .distinct()
@@ -75,100 +74,94 @@ final class StateFiles {
         for (Path path : listCopies(suffix)) {
             try {
                 Files.deleteIfExists(path);
-                syncParent(path);
+                syncPath(path.resolveSibling("."));
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot delete " + path, exception);
             }
         }
     }
 
-    /** Returns the content of each copy of a JSON file. */
-    <T> List<T> readObjects(String suffix, Class<T> type) {
-        List<T> objects = new ArrayList<>();
-        for (Path path : listCopies(suffix)) {
-            try {
-                objects.add(Json.MAPPER.readValue(path.toFile(), type));
-            } catch (IOException exception) {
-                messages.accept("ignoring " + path + ", which cannot be read: " + exception);
-            }
+    /** Returns the content of a JSON file, or null if it does not exist. */
+    static <T> @Nullable T readFile(Path path, Class<T> type) {
+        try {
+            return Json.MAPPER.readValue(Files.readAllBytes(path), type);
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (JsonProcessingException exception) {
+            throw AustralisException.corrupt(path + " is damaged (" + exception.getOriginalMessage()
+                    + "); restore it, or delete it unless the cluster has been restored from a copy");
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + path, exception);
         }
-        return objects;
     }
 
     /** Replaces a JSON file atomically and durably. */
-    void writeObject(String suffix, Object content) {
-        writeCopies(suffix, path -> replaceFile(path, content));
+    static void replaceFile(Path path, Object content) {
+        try {
+            SecretFiles.writeSecret(path, Json.MAPPER.writeValueAsString(content));
+            syncPath(path.resolveSibling("."));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + path, exception);
+        }
     }
 
-    static void replaceFile(Path path, Object content) throws IOException {
-        SecretFiles.writeSecret(path, Json.MAPPER.writeValueAsString(content));
-        syncParent(path);
+    static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
     }
 
     static String computeDigest(String text) {
         return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
     }
 
-    /** Returns the path in the first writable directory. */
-    Optional<Path> findWritablePath(String suffix) {
-        return writableDirectories.stream().findFirst().map(directory -> directory.resolve(prefix + suffix));
-    }
-
-    /** Returns false if no copy could be written. That is reported once and is no error, since the input must still be sent. */
-    boolean writeCopies(String suffix, CopyWriter writer) {
-        return writeCopies(writableDirectories, suffix, writer);
-    }
-
-    private boolean writeCopies(List<Path> targetDirectories, String suffix, CopyWriter writer) {
-        List<IOException> failures = new ArrayList<>();
-        for (Path directory : targetDirectories) {
-            try {
-                Directories.createPrivate(directory);
-                writer.writeCopy(directory.resolve(prefix + suffix));
-            } catch (IOException exception) {
-                failures.add(exception);
-            }
-        }
-        boolean isWritten = failures.size() < targetDirectories.size();
-        if (!isWritten && !hasReportedFailure) {
-            hasReportedFailure = true;
-            messages.accept(
-                    "cannot store the acknowledged boundaries " + (failures.isEmpty() ? "in " + directories : failures)
-                            + ", so a later ingest cannot detect rows that a restore of the cluster has lost; pass a writable directory with --spool");
-        }
-        return isWritten;
-    }
-
-    void writeFirstCopy(String suffix, CopyWriter writer) {
-        writeCopies(writableDirectories.stream().limit(1).toList(), suffix, writer);
+    /** Returns the paths to write. The first is shared by all runs, if any is. */
+    List<Path> listWritablePaths(String suffix) {
+        return writableDirectories.stream()
+                .map(directory -> directory.resolve(prefix + suffix))
+                .toList();
     }
 
     /** Returns the lines of all copies. */
     Set<String> readLines(String suffix) {
-        Set<String> lines = new HashSet<>();
-        visitLines(suffix, lines::add);
-        lines.remove("");
-        return lines;
+        return readFileLines(listCopies(suffix));
     }
 
-    void visitLines(String suffix, Consumer<String> visitor) {
-        for (Path path : listCopies(suffix)) {
+    static Set<String> readFileLines(List<Path> paths) {
+        Set<String> lines = new HashSet<>();
+        for (Path path : paths) {
             try {
-                LineFiles.visitLines(path, visitor);
+                LineFiles.visitLines(path, lines::add);
+            } catch (NoSuchFileException _) {
+                // Another run has deleted it.
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot read " + path, exception);
             }
         }
+        lines.remove("");
+        return lines;
     }
 
     void appendLines(String suffix, List<String> lines) {
-        writeCopies(suffix, path -> LineFiles.appendLines(path, lines));
+        listWritablePaths(suffix).forEach(path -> appendToFile(path, lines));
     }
 
-    private static void syncParent(Path path) throws IOException {
-        try (FileChannel channel =
-                FileChannel.open(Objects.requireNonNull(path.toAbsolutePath().getParent()))) {
-            channel.force(true);
+    static void appendToFile(Path path, List<String> lines) {
+        try {
+            LineFiles.appendLines(path, lines);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + path, exception);
+        }
+    }
+
+    /** An absent directory has no entries. */
+    static List<Path> listDirectory(Path directory) {
+        try (Stream<Path> paths = Files.list(directory.toRealPath())) {
+            return paths.toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + directory, exception);
         }
     }
 

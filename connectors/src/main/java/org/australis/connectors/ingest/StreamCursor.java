@@ -6,110 +6,116 @@ import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Selects the spans that a run sends for one stream. A span that an earlier run has sent and the cluster lacks is sent
- * again only as far as the input covers it, so that it is never declared empty.
- */
+/** Selects the spans that a run sends for one stream: the present ones that its input repeats, and the missing ones that it covers. */
 final class StreamCursor {
     final StreamDescription stream;
     final ResumePoint resumePoint;
-    /** The spans that are not sent, although the input passes them. */
-    private final SpanSet excludedSpans = new SpanSet();
-    /** The missing spans of {@link #resumePoint} that have not been sent. */
-    private final SpanSet missingSpans = new SpanSet();
+    private final Continuity continuity;
+    private final SpanSet sentSpans = new SpanSet();
 
-    private long boundary;
-    private boolean isRestricted;
-    private long exclusionEnd = Timestamps.BEGINNING;
-    private long latestRowTime = Timestamps.BEGINNING;
+    /** The spans that an earlier run has sent without rows. */
+    private final SpanSet emptySpans;
 
-    StreamCursor(StreamDescription stream, ResumePoint resumePoint, boolean skipsPresentSpans) {
+    /** The other spans that the stream lacks. The last one begins at the boundary of {@link #resumePoint}, unless that is END. */
+    private final List<Span> unknownSpans = new ArrayList<>();
+
+    private long boundary = Timestamps.BEGINNING;
+    private long repeatedFrom = Timestamps.END;
+
+    /** The time from which the stream is extended. It is after the boundary of {@link #resumePoint} if there is a gap. */
+    private long extendedFrom = Timestamps.END;
+
+    StreamCursor(StreamDescription stream, ResumePoint resumePoint, Continuity continuity) {
         this.stream = stream;
         this.resumePoint = resumePoint;
-        boundary = resumePoint.sentEnd();
-        resumePoint.listMissingSpans().forEach(span -> missingSpans.add(span.from(), span.to()));
-        if (skipsPresentSpans) {
-            excludePresentSpans(Timestamps.END);
+        this.continuity = continuity;
+        emptySpans = resumePoint.history().collectEmptySpans();
+        emptySpans.remove(resumePoint.boundary(), Timestamps.END);
+        SpanSet presentSpans = resumePoint.presentSpans();
+        presentSpans.toList().forEach(span -> emptySpans.remove(span.from(), span.to()));
+        presentSpans
+                .findGaps(Timestamps.BEGINNING, resumePoint.boundary())
+                .forEach(span -> unknownSpans.addAll(emptySpans.findGaps(span.from(), span.to())));
+        if (!isClosed()) {
+            unknownSpans.add(new Span(resumePoint.boundary(), Timestamps.END));
         }
-    }
-
-    /** Sends none of the present spans before {@code end}. */
-    void excludePresentSpans(long end) {
-        if (end > exclusionEnd) {
-            exclusionEnd = end;
-            resumePoint
-                    .presentSpans()
-                    .intersect(Timestamps.BEGINNING, end)
-                    .forEach(span -> excludedSpans.add(span.from(), span.to()));
-        }
-    }
-
-    /** Returns the time of the latest announced row. */
-    long getLatestRowTime() {
-        return latestRowTime;
     }
 
     boolean isClosed() {
         return resumePoint.boundary() == Timestamps.END;
     }
 
+    /** Returns whether every later span is new and is sent. */
+    boolean isExtending() {
+        return boundary >= extendedFrom;
+    }
+
+    /**
+     * Returns the part of the gap after the resume point that {@link #takeSpans} has passed, or null. It includes what an
+     * interrupted run has left of the same gap, unless a restore may have caused that hole.
+     */
+    @Nullable
+    Span findGap() {
+        long end = Math.min(boundary, extendedFrom);
+        if (end <= resumePoint.boundary()) {
+            return null;
+        }
+        List<Span> holes = listMissingSpans();
+        boolean extendsHole = !holes.isEmpty()
+                && holes.getLast().to() == resumePoint.boundary()
+                && resumePoint.status().restoreTime() == Timestamps.BEGINNING;
+        return new Span(extendsHole ? holes.getLast().from() : resumePoint.boundary(), end);
+    }
+
+    boolean isSent(long time) {
+        return sentSpans.contains(time, time + 1);
+    }
+
+    /** Returns the spans before the resume point that the stream lacks and this run has not sent. */
     List<Span> listMissingSpans() {
-        return missingSpans.toList();
+        return resumePoint.presentSpans().findGaps(Timestamps.BEGINNING, resumePoint.boundary()).stream()
+                .flatMap(span -> sentSpans.findGaps(span.from(), span.to()).stream())
+                .toList();
     }
 
-    boolean hasMissingPart(Span span) {
-        return !missingSpans.intersect(span.from(), span.to()).isEmpty();
+    /** Sends the present spans from {@code time} on again, so that the cluster compares them. */
+    void repeatFrom(long time) {
+        repeatedFrom = Math.min(repeatedFrom, time);
     }
 
-    /** Sends nothing outside {@code spans}, since the input does not cover this stream. */
-    void restrictToSpans(SpanSet spans) {
-        isRestricted = true;
-        spans.findGaps(Timestamps.BEGINNING, Timestamps.END).forEach(span -> excludedSpans.add(span.from(), span.to()));
-    }
-
-    boolean isRestricted() {
-        return isRestricted;
-    }
-
-    /** Leaves the missing parts of {@code span} missing, and returns whether there are any. */
-    boolean excludeMissingSpan(Span span) {
-        List<Span> parts = missingSpans.intersect(span.from(), span.to());
-        parts.forEach(part -> excludedSpans.add(part.from(), part.to()));
-        return !parts.isEmpty();
-    }
-
-    boolean isExcluded(long time) {
-        return excludedSpans.contains(time, time + 1);
-    }
-
-    void announceRow(long time) {
-        boundary = Math.min(boundary, time);
-        latestRowTime = Math.max(latestRowTime, time);
-    }
-
-    /** Returns the spans that take the stream to {@code to}, for input that covers {@code [inputStart, inputEnd)}. */
-    List<Span> takeSpans(long to, long inputStart, long inputEnd) {
-        if (!missingSpans.isEmpty() && inputStart < to) {
-            rewindToMissingSpan(inputStart);
+    /** Returns the spans that take the stream to {@code to}. */
+    List<Span> takeSpans(long to) {
+        long from = boundary;
+        if (isExtending()) {
+            sentSpans.add(from, to);
+        } else {
+            SpanSet presentSpans = resumePoint.presentSpans();
+            presentSpans
+                    .intersect(Math.max(from, repeatedFrom), to)
+                    .forEach(span -> sentSpans.add(span.from(), span.to()));
+            emptySpans.intersect(from, to).forEach(span -> sentSpans.add(span.from(), span.to()));
+            unknownSpans.stream()
+                    .filter(span -> span.from() < to && from < span.to())
+                    .forEach(span -> addCoveredPart(span, from, to));
         }
-        missingSpans.intersect(inputEnd, Timestamps.END).forEach(span -> excludedSpans.add(span.from(), span.to()));
-        List<Span> spans = new ArrayList<>();
-        for (Span span : missingSpans.intersect(Timestamps.BEGINNING, Math.min(boundary, to))) {
-            spans.addAll(resumePoint.emptySpans().intersect(span.from(), span.to()));
-        }
-        spans.addAll(excludedSpans.findGaps(boundary, to));
-        boundary = Math.max(boundary, to);
-        for (Span span : spans) {
-            missingSpans.remove(span.from(), span.to());
-        }
-        return spans;
+        boundary = Math.max(from, to);
+        return sentSpans.intersect(from, to);
     }
 
-    private void rewindToMissingSpan(long inputStart) {
-        missingSpans.toList().stream()
-                .filter(span -> span.to() > inputStart)
-                .findFirst()
-                .ifPresent(span -> boundary = Math.min(boundary, Math.max(span.from(), inputStart)));
+    private void addCoveredPart(Span span, long from, long to) {
+        long previousTime = Timestamps.subtract(span.from(), 1);
+        long coveredFrom = continuity.findCoveredFrom(
+                resumePoint, span.from(), resumePoint.isPresent(previousTime) || isSent(previousTime));
+        coveredFrom =
+                Math.max(Math.max(coveredFrom, continuity.getAvailableFrom(resumePoint)), Math.max(span.from(), from));
+        sentSpans.add(coveredFrom, Math.min(span.to(), to));
+        if (span.from() == resumePoint.boundary()) {
+            extendedFrom = coveredFrom;
+            if (coveredFrom > span.from()) {
+                continuity.recordGap(resumePoint);
+            }
+        }
     }
 }

@@ -11,85 +11,70 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a run the only one of this machine that sends to its streams. Another run would declare the span of this one's
- * unacknowledged rows empty, or spool them again. Each stream has one byte of a lock file, at the hash of its name.
+ * Makes a command the only one of this machine that extends its streams, or that reads its input. Each name has one byte of a
+ * lock file, at its hash.
  */
 final class StreamLocks implements AutoCloseable {
     static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-    private final @Nullable FileChannel channel;
-    private final Consumer<String> messages;
+    private final FileChannel channel;
     private final Map<String, FileLock> locks = new HashMap<>();
 
-    StreamLocks(StateFiles files, Consumer<String> messages) {
-        this.messages = messages;
-        Path path = files.findWritablePath("streams.lock").orElse(null);
+    StreamLocks(StateFiles files) throws IOException {
+        Path path = files.listWritablePaths("streams.lock").getFirst();
+        channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    /** Returns false if another command has locked {@code name}. */
+    boolean tryLock(String name) {
+        long position =
+                UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits() >>> 2;
         try {
-            channel = path == null ? null : FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            FileLock lock = locks.containsKey(name) ? locks.get(name) : tryLockByte(channel, position);
+            if (lock != null) {
+                locks.put(name, lock);
+            }
+            return lock != null;
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot open " + path, exception);
+            throw new UncheckedIOException(
+                    "cannot lock '" + name + "' against other ingests on this machine", exception);
         }
     }
 
-    /** Returns false if another run has {@code stream}. */
-    boolean tryLockStream(String stream) {
-        return acquireLock(stream, false);
+    boolean isLocked(String name) {
+        return locks.containsKey(name);
     }
 
-    /** Waits until no other run has {@code stream}. The kernel fails one of two runs that wait for each other. */
-    void waitForLock(String stream) throws InterruptedException {
-        waitForKey(stream, "sending to stream '" + stream + "'");
-    }
-
-    /** Waits until no other run has locked the input {@code inputId}. */
-    void lockInput(String inputId) throws InterruptedException {
-        String key = "\0" + inputId;
-        if (!acquireLock(key, false)) {
-            waitForKey(key, "reading " + inputId);
-        }
-    }
-
-    private void waitForKey(String key, String activity) throws InterruptedException {
-        messages.accept("another ingest on this machine is " + activity + "; waiting until it ends");
-        while (!acquireLock(key, true)) {
-            Thread.sleep(POLL_INTERVAL);
-        }
-    }
-
-    @Override
-    public void close() {
+    /** Releases all locks but those of {@code names}. */
+    void retainLocks(Set<String> names) {
         try {
-            if (channel != null) {
-                channel.close();
+            for (Map.Entry<String, FileLock> entry : locks.entrySet()) {
+                if (!names.contains(entry.getKey())) {
+                    entry.getValue().release();
+                }
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot unlock the streams", exception);
         }
+        locks.keySet().retainAll(names);
     }
 
-    private boolean acquireLock(String stream, boolean blocks) {
-        if (channel == null || locks.containsKey(stream)) {
-            return true;
-        }
-        long position =
-                UUID.nameUUIDFromBytes(stream.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits() >>> 2;
+    /** Returns null if another process, or another command of this one, has the lock. */
+    static @Nullable FileLock tryLockByte(FileChannel file, long position) throws IOException {
         try {
-            FileLock lock = blocks ? channel.lock(position, 1, false) : channel.tryLock(position, 1, false);
-            if (lock != null) {
-                locks.put(stream, lock);
-            }
-            return lock != null;
+            return file.tryLock(position, 1, false);
         } catch (OverlappingFileLockException _) {
-            // Another run of this process has the lock.
-            return false;
-        } catch (IOException exception) {
-            throw new UncheckedIOException(
-                    "cannot lock stream '" + stream + "' against other ingests on this machine", exception);
+            return null;
         }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
     }
 }

@@ -1,7 +1,6 @@
 package org.australis.connectors.ingest;
 
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
@@ -18,17 +17,8 @@ public record StreamSelection(List<String> names, List<String> sites, boolean in
         return isEmpty() || includesAll || sites.contains(stream.site());
     }
 
-    /** Returns whether {@code tableStreams} is not empty, and has each of the names and sites. */
-    boolean isCoveredBy(List<StreamDescription> tableStreams) {
-        return !tableStreams.isEmpty()
-                && tableStreams.stream()
-                        .map(StreamDescription::name)
-                        .collect(Collectors.toSet())
-                        .containsAll(names)
-                && tableStreams.stream()
-                        .map(StreamDescription::site)
-                        .collect(Collectors.toSet())
-                        .containsAll(sites);
+    boolean selectsStream(StreamDescription stream) {
+        return names.contains(stream.name()) || includesAll || sites.contains(stream.site());
     }
 
     List<String> listNames(List<StreamDescription> tableStreams) {

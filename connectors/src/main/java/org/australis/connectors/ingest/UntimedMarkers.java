@@ -39,6 +39,10 @@ final class UntimedMarkers {
         this.senderCount = senderCount;
     }
 
+    void assumeShift() {
+        mayBeShifted = true;
+    }
+
     /** Returns the boundary that holds from {@code chunk} on, which belongs to a connection. */
     OptionalLong addChunk(RowChunk chunk) {
         mayBeShifted |= !connections.containsKey(chunk.getConnection()) && markerCount > 0;

@@ -1,125 +1,119 @@
 package org.australis.connectors.input;
 
-import java.io.FileInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
+import org.australis.core.AustralisException;
 
-/**
- * Reads a file that another process appends to. It fails if the file is truncated or replaced. For a named pipe, one read
- * returns -1 after the bytes of each writer, as it does after the unterminated last line of a rotated file.
- */
-final class GrowingFileStream extends FilterInputStream {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-    private static final int MAX_TAIL_BYTES = 4096;
+/** Reads a file that another process appends to, until that writer has left it. It fails if the file is truncated or rewritten. */
+public final class GrowingFileStream extends InputStream {
+    public static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final Path path;
-    private final BasicFileAttributes initialAttributes;
-    /** Gets {@link #pathMillis}. */
-    private final LongPredicate hasRotatedSuccessor;
-    /** When the file was last seen at the path. */
-    private long pathMillis = Long.MIN_VALUE;
-    /** Its modification time at {@link #pathMillis}, by the clock of the file system. */
-    private long pathModificationMillis = Long.MIN_VALUE;
+    private final OpenFile file;
+    private final BooleanSupplier hasWriterLeft;
+    private long offset;
+    private TextPosition lastPosition;
 
-    private long position;
-    private long writerEndPosition;
     /** The last bytes that were read. A file that is rewritten to at least its former size differs only in content. */
-    private byte[] tail = {};
+    private byte[] tail;
 
-    /** {@code stream} reads {@code path}. */
-    GrowingFileStream(Path path, InputStream stream) throws IOException {
-        this(path, stream, Files.readAttributes(path, BasicFileAttributes.class), _ -> false);
+    /** {@code file} has or has had {@code path}. */
+    public GrowingFileStream(Path path, OpenFile file, TextPosition start, BooleanSupplier hasWriterLeft)
+            throws IOException {
+        this.path = path;
+        this.hasWriterLeft = hasWriterLeft;
+        this.file = file;
+        offset = start.offset();
+        lastPosition = start;
+        tail = file.readBytesBefore(offset);
+        if (offset > 0 && !file.computeFingerprint(offset).equals(start.fingerprint())) {
+            throw createTruncationError();
+        }
     }
 
-    /** {@code stream} reads the file of {@code initialAttributes}, which {@code path} names or has named. */
-    GrowingFileStream(
-            Path path, InputStream stream, BasicFileAttributes initialAttributes, LongPredicate hasRotatedSuccessor) {
-        super(stream);
-        this.hasRotatedSuccessor = hasRotatedSuccessor;
-        this.path = path;
-        this.initialAttributes = initialAttributes;
+    public long getOffset() {
+        return offset;
     }
 
     @Override
-    public int read(byte[] buffer, int offset, int length) throws IOException {
+    public int available() throws IOException {
+        return Math.clamp(file.channel().size() - offset, 0, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public int read() {
+        throw new UnsupportedOperationException("the file is read in blocks");
+    }
+
+    @Override
+    public int read(byte[] buffer, int bufferOffset, int length) throws IOException {
         while (true) {
-            // The check precedes the read, so that the old file is read to its end.
-            boolean isReplaced = isReplaced();
-            int count = in.read(buffer, offset, length);
-            boolean hasEnded = count < 0 && isReplaced;
-            if (isTruncated()) {
-                throw new ReplacedFileException(path, position);
-            }
-            if (hasEnded && !hasUnterminatedLine()) {
-                throw new ReplacedFileException(path, position, true, Math.min(pathMillis, pathModificationMillis));
-            }
+            // The check precedes the read, so that the file is read to its end.
+            boolean isLastRead = hasWriterLeft.getAsBoolean();
+            int count = file.channel().read(ByteBuffer.wrap(buffer, bufferOffset, length), offset);
+            requireUnchangedTail();
             if (count >= 0) {
-                appendTail(buffer, offset, count);
-                return count;
+                appendTail(buffer, bufferOffset, count);
             }
-            if (hasEnded || (!initialAttributes.isRegularFile() && position > writerEndPosition)) {
-                writerEndPosition = position;
-                return -1;
+            if (count >= 0 || isLastRead) {
+                return count;
             }
             try {
                 Thread.sleep(POLL_INTERVAL);
-            } catch (InterruptedException exception) {
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
                 throw new InterruptedIOException("interrupted while following " + path);
             }
         }
     }
 
-    private boolean hasUnterminatedLine() {
-        return position > writerEndPosition && tail[tail.length - 1] != '\n' && tail[tail.length - 1] != '\r';
-    }
-
-    /** After a rotation, the writer appends to the old file until it reopens the path, so an empty successor does not count. */
-    private boolean isReplaced() throws IOException {
-        long nowMillis = System.currentTimeMillis();
+    /** Returns {@code position} with the fingerprint of the bytes that were read before it. */
+    public TextPosition addFingerprint(TextPosition position) {
         try {
-            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-            if (Objects.equals(attributes.fileKey(), initialAttributes.fileKey())) {
-                pathMillis = nowMillis;
-                pathModificationMillis = attributes.lastModifiedTime().toMillis();
-                return false;
-            }
-            return attributes.size() > 0 || !attributes.isRegularFile() || hasRotatedSuccessor.test(pathMillis);
-        } catch (NoSuchFileException _) {
-            return hasRotatedSuccessor.test(pathMillis);
+            lastPosition = position.withFingerprint(file.computeFingerprint(position.offset()));
+            requireUnchangedTail();
+            return lastPosition;
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + path, exception);
         }
     }
 
-    private boolean isTruncated() throws IOException {
-        if (!initialAttributes.isRegularFile() || !(in instanceof FileInputStream file)) {
-            return false;
-        }
-        ByteBuffer currentTail = ByteBuffer.allocate(tail.length);
-        while (currentTail.hasRemaining()) {
-            if (file.getChannel().read(currentTail, position - currentTail.remaining()) < 0) {
-                return true;
-            }
-        }
-        return !Arrays.equals(currentTail.array(), tail);
+    /** A writer that reopens the path need not repeat its header. After title lines, the next file is expected to have them too. */
+    public TextPosition createSuccessorStart() throws IOException {
+        String head = new String(file.readBytesBefore(OpenFile.SAMPLE_BYTES), StandardCharsets.UTF_8);
+        return head.startsWith(lastPosition.formatText())
+                ? new TextPosition(0, 0, lastPosition.formatText(), "")
+                : TextPosition.START;
     }
 
-    private void appendTail(byte[] buffer, int offset, int count) {
-        int newByteCount = Math.min(count, MAX_TAIL_BYTES);
-        int oldByteCount = Math.min(tail.length, MAX_TAIL_BYTES - newByteCount);
+    private void requireUnchangedTail() throws IOException {
+        if (!Arrays.equals(tail, file.readBytesBefore(offset))) {
+            throw createTruncationError();
+        }
+    }
+
+    private AustralisException createTruncationError() {
+        return new AustralisException(
+                AustralisException.Code.NOT_FOUND,
+                path + " was truncated or rewritten after " + offset
+                        + " bytes. Run the command again to continue with the new content, after a gap");
+    }
+
+    private void appendTail(byte[] buffer, int bufferOffset, int count) {
+        int newByteCount = Math.min(count, OpenFile.SAMPLE_BYTES);
+        int oldByteCount = Math.min(tail.length, OpenFile.SAMPLE_BYTES - newByteCount);
         tail = ByteBuffer.allocate(oldByteCount + newByteCount)
                 .put(tail, tail.length - oldByteCount, oldByteCount)
-                .put(buffer, offset + count - newByteCount, newByteCount)
+                .put(buffer, bufferOffset + count - newByteCount, newByteCount)
                 .array();
-        position += count;
+        offset += count;
     }
 }

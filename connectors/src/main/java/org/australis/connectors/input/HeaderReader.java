@@ -32,6 +32,7 @@ final class HeaderReader {
     private long objectLineNumber;
 
     private boolean acceptsTitles;
+    private String formatText = "";
     private @Nullable Candidate closestCandidate;
     private @Nullable DelimitedFormat commentedHeader;
 
@@ -49,7 +50,7 @@ final class HeaderReader {
     /** Returns the format and leaves {@code lines} at the first record, or returns null if the input has no content. With {@code mayContinueInput}, an earlier run may have read the start of the input. */
     @Nullable
     RecordFormat readFormat(LineReader lines, boolean mayContinueInput) throws IOException {
-        for (TextRecord line; titleLines.size() <= MAX_TITLE_LINE_COUNT && (line = lines.readLine()) != null; ) {
+        for (TextRecord line; (line = lines.readLine()) != null; ) {
             String text = line.text().strip();
             if (text.isEmpty()) {
                 continue;
@@ -69,6 +70,9 @@ final class HeaderReader {
                                 ? "Parquet can be read only from a complete, regular file"
                                 : line.describeEncodingError());
             }
+            if (text.equals("{") && input.framing() == Input.Framing.SOCKET) {
+                rejectTitleLines();
+            }
             String comment = layout.findCommentText(text);
             if (!layout.isComment(text)
                     && text.startsWith("{")
@@ -80,6 +84,7 @@ final class HeaderReader {
                     continue;
                 }
                 lines.unreadLine(object);
+                formatText = object.text();
                 if (ConvertedRows.isConverted(input, object.text())) {
                     layout = ConvertedRows.createLayout(table, layout, object.text());
                 }
@@ -90,15 +95,20 @@ final class HeaderReader {
                     DelimitedFormat format = new DelimitedFormat(selectDelimiter(line.text()), layout.fieldNames());
                     if (acceptFirstRecord(format, line)) {
                         lines.unreadLine(line);
+                        formatText = line.text();
                         return format;
                     }
                 }
             } else if (comment != null) {
                 DelimitedFormat header = parseHeader(line.lineNumber(), comment);
-                commentedHeader = header != null ? header : commentedHeader;
+                if (header != null) {
+                    commentedHeader = header;
+                    formatText = line.text();
+                }
             } else {
                 DelimitedFormat header = parseHeader(line.lineNumber(), line.text());
                 if (header != null) {
+                    formatText = line.text();
                     return header;
                 }
                 if (commentedHeader != null) {
@@ -106,12 +116,38 @@ final class HeaderReader {
                     return commentedHeader;
                 }
                 titleLines.add(line);
+                if (titleLines.size() > MAX_TITLE_LINE_COUNT) {
+                    rejectTitleLines();
+                }
             }
         }
-        if (commentedHeader == null && !titleLines.isEmpty()) {
-            throw createMissingHeaderError();
+        if (commentedHeader == null) {
+            rejectTitleLines();
         }
         return commentedHeader;
+    }
+
+    /** Call it where no header can follow the lines so far. Those of a socket become bad rows, and other input fails. */
+    void rejectTitleLines() {
+        if (titleLines.isEmpty()) {
+            return;
+        }
+        AustralisException error = createMissingHeaderError();
+        if (input.framing() != Input.Framing.SOCKET) {
+            throw error;
+        }
+        titleLines.forEach(title -> rejections.accept(new Rejection(
+                input.name(),
+                title.lineNumber(),
+                null,
+                "no header precedes the line (" + error.getMessage() + ")",
+                title.text())));
+        titleLines.clear();
+    }
+
+    /** Returns the lines from which {@link #readFormat} has taken the format so far, or an empty string. */
+    String getFormatText() {
+        return formatText;
     }
 
     /** Returns the layout of the records, once {@link #readFormat} has returned. */
@@ -233,7 +269,7 @@ final class HeaderReader {
         return best != null && best.missingColumns().isEmpty() ? best.format() : null;
     }
 
-    AustralisException createMissingHeaderError() {
+    private AustralisException createMissingHeaderError() {
         if (closestCandidate != null) {
             return input.createError(
                     closestCandidate.lineNumber(),

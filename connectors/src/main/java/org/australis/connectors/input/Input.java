@@ -7,8 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.function.LongPredicate;
 import org.australis.core.AustralisException;
 
 /**
@@ -19,16 +17,21 @@ import org.australis.core.AustralisException;
  *
  */
 public record Input(String name, String filename, Content content, Framing framing) {
+    public static final int MAX_RECORD_BYTES = LineReader.MAX_RECORD_BYTES;
+
+    /** In FOLLOWED and SOCKET input, it follows the bytes of a writer or a datagram. No record extends across it. */
+    public static final String WRITER_END = "\0\n";
+
     /** Where the bytes of an input may end. */
     public enum Framing {
         /** The last line needs no terminator. */
         FILE,
         /** The end may be the crash of the producer, within a record. */
         PIPE,
-        /** Like PIPE, but the bytes of the next producer follow each end. */
-        FOLLOWED_PIPE,
-        /** Each read ends with a whole record. */
-        DATAGRAMS
+        /** A followed file or named pipe. A writer's last line is a bad row if it has no terminator. */
+        FOLLOWED,
+        /** Like FOLLOWED, and lines that no header precedes are bad rows too. */
+        SOCKET
     }
 
     public Input(String name, String filename, Content content) {
@@ -46,29 +49,9 @@ public record Input(String name, String filename, Content content, Framing frami
             if (ParquetInput.isParquetFile(path)) {
                 ParquetInput.readFile(path, input, context);
             } else {
-                context.readText(input, openStream(path, context.activity()));
+                context.readText(input, new FileInputStream(path.toFile()));
             }
         });
-    }
-
-    /** Returns an input that waits for more bytes at the end of the file, and so never ends. */
-    public static Input fromGrowingFile(Path path) {
-        return fromPath(
-                        path,
-                        (input, context) -> context.readText(
-                                input, new GrowingFileStream(path, openStream(path, context.activity()))))
-                .withFraming(Files.isRegularFile(path) ? Framing.FILE : Framing.FOLLOWED_PIPE);
-    }
-
-    /** Like {@link #fromGrowingFile}, for an open regular file that may have been renamed or copied since it had {@code path}. */
-    public static Input fromOpenFile(
-            Path path, InputStream stream, BasicFileAttributes attributes, LongPredicate hasRotatedSuccessor) {
-        return new Input(
-                path.toString(),
-                path.getFileName().toString(),
-                (input, context) ->
-                        context.readText(input, new GrowingFileStream(path, stream, attributes, hasRotatedSuccessor)),
-                Framing.FOLLOWED_PIPE);
     }
 
     public static Input fromStandardInput(InputStream stream) {
@@ -82,12 +65,6 @@ public record Input(String name, String filename, Content content, Framing frami
 
     public Input withFraming(Framing newFraming) {
         return new Input(name, filename, content, newFraming);
-    }
-
-    static InputStream openStream(Path path, ReadActivity activity) throws IOException {
-        return PipeLineStream.isSupported(path)
-                ? new PipeLineStream(path, activity)
-                : new FileInputStream(path.toFile());
     }
 
     private static Input fromPath(Path path, Content content) {

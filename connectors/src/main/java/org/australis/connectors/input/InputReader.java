@@ -14,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.TableDefinition;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class InputReader implements AutoCloseable {
     private static final int MAX_QUEUED_CHUNK_COUNT =
             Math.min(16, 2 * Runtime.getRuntime().availableProcessors());
-
-    private static final long BLOCKED_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** An empty value marks the end. */
     private final BlockingQueue<CompletableFuture<Optional<RowChunk>>> chunks =
@@ -38,19 +35,7 @@ public final class InputReader implements AutoCloseable {
     /** Starts reading. {@code assigners} returns the assigner for the input with a given index. */
     public InputReader(
             TableDefinition table, InputLayout layout, List<Input> inputs, IntFunction<StreamAssigner> assigners) {
-        this(table, layout, inputs, assigners, false);
-    }
 
-    /** With {@code defersConsumption}, rows stay in a pipe until {@link #consumeInput}, and {@link #pollChunk} needs a short timeout until then. */
-    public InputReader(
-            TableDefinition table,
-            InputLayout layout,
-            List<Input> inputs,
-            IntFunction<StreamAssigner> assigners,
-            boolean defersConsumption) {
-        if (defersConsumption) {
-            activity.deferral.beginDeferral();
-        }
         thread = Thread.ofPlatform()
                 .daemon()
                 .name("input-reader")
@@ -59,10 +44,7 @@ public final class InputReader implements AutoCloseable {
 
     /** Returns the next chunk, or null after the timeout or at the end. An error of a whole input is thrown. */
     public @Nullable RowChunk pollChunk(long timeoutNanos) throws InterruptedException {
-        if (activity.deferral.isReaderWaiting() && chunks.isEmpty()) {
-            // The pending bytes have had no row to spool.
-            activity.deferral.consumePendingBytes();
-        }
+
         CompletableFuture<Optional<RowChunk>> next = ended ? null : chunks.poll(timeoutNanos, TimeUnit.NANOSECONDS);
         if (next == null) {
             return null;
@@ -79,30 +61,7 @@ public final class InputReader implements AutoCloseable {
     /** Returns the same number for as long as no input arrives and no chunk is queued, and otherwise {@link ReadActivity#BUSY}. */
     public long getIdlePeriod() {
         long period = activity.getIdlePeriod();
-        return chunks.isEmpty() && !activity.deferral.isPending() ? period : ReadActivity.BUSY;
-    }
-
-    /** Removes the lines that were read from their pipe, as each later read does by itself. */
-    public void consumeInput() {
-        activity.deferral.endDeferral();
-    }
-
-    /** Stops reading, and returns the chunks of everything that was read ahead. */
-    public List<RowChunk> drainChunks() throws InterruptedException {
-        activity.stopReading();
-        consumeInput();
-        long timeoutNanos = activity.isStoppable() ? Long.MAX_VALUE : BLOCKED_READ_TIMEOUT_NANOS;
-        List<RowChunk> remainingChunks = new ArrayList<>();
-        try {
-            for (RowChunk chunk; (chunk = pollChunk(timeoutNanos)) != null; ) {
-                remainingChunks.add(chunk);
-            }
-        } catch (UnconvertedLinesException exception) {
-            exception.getRejections().forEach(rejection -> remainingChunks.add(RowChunk.createRejected(rejection)));
-        } catch (CancellationException | AustralisException | UncheckedIOException _) {
-            // An error ends the input, and the caller already has an earlier one.
-        }
-        return remainingChunks;
+        return chunks.isEmpty() ? period : ReadActivity.BUSY;
     }
 
     public boolean hasEnded() {
@@ -112,7 +71,7 @@ public final class InputReader implements AutoCloseable {
     /** Reads to the end, and passes on the rows and the rejections of each chunk. */
     public void readAllRows(RejectionLog rejections, Consumer<Batch> consumer) throws InterruptedException {
         for (RowChunk chunk; (chunk = pollChunk(Long.MAX_VALUE)) != null; ) {
-            chunk.getRejections().forEach(rejections::addRejection);
+            rejections.addRejections(chunk.getRejections());
             consumer.accept(chunk.getRows());
         }
     }

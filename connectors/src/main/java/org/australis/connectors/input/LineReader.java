@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +26,18 @@ final class LineReader {
     private final InputStream stream;
     private final MarkerConverter markers;
     private final Consumer<TextRecord> markerConsumer;
-    private final Consumer<Optional<TextRecord>> writerEndConsumer;
-    private final byte[] buffer = new byte[MAX_RECORD_BYTES + READ_SIZE];
+    private final Consumer<TextRecord> incompleteLineConsumer;
+    private byte[] buffer = new byte[2 * READ_SIZE];
+
+    /** The offset in the input of the first byte of {@link #buffer}. */
+    private long bufferOffset;
+
+    /** The index in {@link #buffer} to which {@link #readQuotedLines} may return, or -1. */
+    private int markIndex = -1;
+
+    /** Whether the last line was ended by its writer, and not by a terminator. */
+    private boolean isWriterEnd;
+
     private int start;
     private int end;
     private long lineCount;
@@ -40,24 +49,39 @@ final class LineReader {
     private boolean ended;
     private boolean joinsObjects;
     private boolean isInsideObject;
-    private final List<TextRecord> objectLines = new ArrayList<>();
     private @Nullable TextRecord unreadLine;
 
     /**
-     * Markers go to {@code markerConsumer}, and are not returned. {@code writerEndConsumer} is called when the writer of a
-     * followed pipe has closed it, with its incomplete last line.
+     * {@code stream} begins at {@code position}. Markers go to {@code markerConsumer}, and a writer's incomplete last line
+     * to {@code incompleteLineConsumer}. Neither is returned.
      */
     LineReader(
             Input input,
             InputStream stream,
+            TextPosition position,
             MarkerConverter markers,
             Consumer<TextRecord> markerConsumer,
-            Consumer<Optional<TextRecord>> writerEndConsumer) {
+            Consumer<TextRecord> incompleteLineConsumer) {
         this.input = input;
         this.stream = stream;
         this.markers = markers;
         this.markerConsumer = markerConsumer;
-        this.writerEndConsumer = writerEndConsumer;
+        this.incompleteLineConsumer = incompleteLineConsumer;
+        bufferOffset = position.offset();
+        lineCount = position.lineCount();
+        joinsObjects = position.formatText()
+                .lines()
+                .limit(1)
+                .anyMatch(line -> line.strip().equals("{"));
+    }
+
+    /** Returns the offset in the input after the last line. */
+    long getOffset() {
+        return bufferOffset + start;
+    }
+
+    long getLineCount() {
+        return lineCount;
     }
 
     /** Returns the next line or indented object, or null at the end of the input. */
@@ -73,45 +97,78 @@ final class LineReader {
         return joinsObjects ? readIndentedObject(first) : first;
     }
 
-    /** Returns whether the record of the last line can continue on the next one. */
-    boolean mayContinueRecord() {
-        return input.framing() != Input.Framing.DATAGRAMS || start + (afterCarriageReturn ? 1 : 0) < end;
+    /**
+     * Returns the record that begins with {@code first}, which has an open quote. If a marker, the end of a writer or the size
+     * limit precedes the closing quote, a file fails. Live input continues after {@code first}, which is then a bad row.
+     */
+    TextRecord readQuotedLines(TextRecord first) throws IOException {
+        markIndex = start;
+        boolean followsCarriageReturn = afterCarriageReturn;
+        StringBuilder text = new StringBuilder(first.text());
+        boolean validUtf8 = first.validUtf8();
+        for (TextRecord line;
+                start - markIndex <= MAX_RECORD_BYTES
+                        && (line = readLineOrMarker()) != null
+                        && !isWriterEnd
+                        && !markers.isMarker(line); ) {
+            text.append('\n').append(line.text());
+            validUtf8 &= line.validUtf8();
+            if (Delimiter.hasOddQuoteCount(line.text())) {
+                markIndex = -1;
+                return new TextRecord(first.lineNumber(), text.toString(), validUtf8);
+            }
+        }
+        if (input.framing() == Input.Framing.FILE) {
+            throw input.createError(first.lineNumber(), "a quoted field has no closing quote");
+        }
+        start = markIndex;
+        markIndex = -1;
+        lineCount = first.lineNumber();
+        afterCarriageReturn = followsCarriageReturn;
+        return first;
     }
 
-    /** Returns whether some, but not all, lines of an indented object have been read. */
-    boolean isInsideObject() {
-        return isInsideObject;
+    /** Returns whether some, but not all, lines of a record have been read. */
+    boolean isInsideRecord() {
+        return isInsideObject || markIndex >= 0;
     }
 
     /** An unclosed object fails the whole input, since the records after it cannot be told apart. */
     private TextRecord readIndentedObject(TextRecord first) throws IOException {
         isInsideObject = true;
-        objectLines.add(first);
         StringBuilder text = new StringBuilder(first.text());
         boolean validUtf8 = first.validUtf8();
         for (int depth = 1; depth > 0; ) {
             TextRecord line = text.length() <= MAX_RECORD_BYTES ? readLineOrMarker() : null;
-            if (line == null || markers.isMarker(line)) {
+            if (line == null
+                    || markers.isMarker(line)
+                    || (isWriterEnd && depth + JsonLinesFormat.computeDepthChange(line.text()) > 0)) {
                 throw input.createError(
                         first.lineNumber(),
                         "the indented object has no closing brace within " + MAX_RECORD_BYTES + " bytes");
             }
-            objectLines.add(line);
             text.append('\n').append(line.text());
             validUtf8 &= line.validUtf8();
             depth += JsonLinesFormat.computeDepthChange(line.text());
         }
         isInsideObject = false;
-        objectLines.clear();
         return new TextRecord(first.lineNumber(), text.toString(), validUtf8);
     }
 
     private @Nullable TextRecord readSingleLine() throws IOException {
-        TextRecord line = unreadLine != null ? unreadLine : readLineOrMarker();
+        TextRecord line = unreadLine;
         unreadLine = null;
-        while (line != null && markers.isMarker(line)) {
-            markerConsumer.accept(line);
-            line = readLineOrMarker();
+        if (line != null) {
+            return line;
+        }
+        while ((line = readLineOrMarker()) != null) {
+            if (isWriterEnd && !isCompleteWithoutTerminator(line.text().strip())) {
+                incompleteLineConsumer.accept(line);
+            } else if (markers.isMarker(line)) {
+                markerConsumer.accept(line);
+            } else {
+                break;
+            }
         }
         return line;
     }
@@ -129,24 +186,8 @@ final class LineReader {
         return length;
     }
 
-    /** Returns false if the last {@code length} bytes of a writer are a line, although they lack a terminator. */
-    private boolean trySkipWriterEnd(int length) {
-        TextRecord line = decodeLine(lineCount + 1, buffer, start, length);
-        if (length > 0 && isCompleteWithoutTerminator(line.text().strip())) {
-            return false;
-        }
-        lineCount += length > 0 ? 1 : 0;
-        start = end;
-        ended = false;
-        writerEndConsumer.accept(length > 0 ? Optional.of(line) : Optional.empty());
-        return true;
-    }
-
     private @Nullable TextRecord readLineOrMarker() throws IOException {
         int length = bufferLine();
-        while (input.framing() == Input.Framing.FOLLOWED_PIPE && start + length == end && trySkipWriterEnd(length)) {
-            length = bufferLine();
-        }
         if (start == end) {
             return null;
         }
@@ -160,7 +201,21 @@ final class LineReader {
                     "the last line has no line terminator, so it may be incomplete and is not read."
                             + " Repeat or continue the input, and end each line with a newline");
         }
+        boolean hasWriters = input.framing() == Input.Framing.FOLLOWED || input.framing() == Input.Framing.SOCKET;
+        isWriterEnd = hasWriters && start == end;
         afterCarriageReturn = start < end && buffer[start++] == '\r';
+        if (start < end) {
+            skipLineFeed();
+        }
+        int lastIndex = line.text().length() - 1;
+        if (hasWriters && !line.validUtf8() && line.text().indexOf('\0') == lastIndex) {
+            isWriterEnd = true;
+            lineCount -= lastIndex == 0 ? 1 : 0;
+            return new TextRecord(
+                    line.lineNumber(),
+                    line.text().substring(0, lastIndex),
+                    line.text().indexOf(REPLACEMENT_CHARACTER) < 0);
+        }
         return line;
     }
 
@@ -219,11 +274,6 @@ final class LineReader {
 
     boolean isMarker(TextRecord line) {
         return markers.isMarker(line);
-    }
-
-    /** Returns the lines of an indented object that has not been returned. */
-    List<TextRecord> getObjectLines() {
-        return objectLines;
     }
 
     /** Makes the next {@link #readLine} return {@code line} again. */
@@ -293,10 +343,16 @@ final class LineReader {
         if (ended) {
             return false;
         }
-        if (start > 0) {
-            System.arraycopy(buffer, start, buffer, 0, end - start);
-            end -= start;
-            start = 0;
+        int keptIndex = markIndex >= 0 ? markIndex : start;
+        if (keptIndex > 0) {
+            System.arraycopy(buffer, keptIndex, buffer, 0, end - keptIndex);
+            bufferOffset += keptIndex;
+            end -= keptIndex;
+            start -= keptIndex;
+            markIndex = Math.min(markIndex, 0);
+        }
+        if (buffer.length - end < READ_SIZE) {
+            buffer = Arrays.copyOf(buffer, 2 * buffer.length);
         }
 
         int count = stream.read(buffer, end, READ_SIZE);

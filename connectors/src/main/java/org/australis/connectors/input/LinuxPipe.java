@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import static org.australis.connectors.input.SystemCalls.linkFunction;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,155 +15,137 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The reading end of a pipe, whose bytes can be examined without being consumed: {@code tee} copies them to a private pipe. One thread may call it. */
-final class LinuxPipe implements Closeable {
-    static final int MAX_READ_BYTES = 2 * LineReader.MAX_RECORD_BYTES;
-
-    private static final int O_NONBLOCK = 0x800;
+/**
+ * Moves whole lines from a pipe to a file. {@code tee} shows them without consuming them, and one {@code splice} moves them, so
+ * after a kill each byte is either in the pipe or in the file. One thread may call it.
+ */
+public final class LinuxPipe implements Closeable {
+    private static final long MAX_PEEK_BYTES = 2L * Input.MAX_RECORD_BYTES;
+    private static final int POLL_TIMEOUT_MILLIS = 20;
+    private static final long MIN_BACKOFF_NANOS = 20_000;
+    private static final long MAX_BACKOFF_NANOS = 5_000_000;
+    private static final int O_WRONLY = 1;
     private static final int SPLICE_F_NONBLOCK = 2;
     private static final int F_SETPIPE_SZ = 1031;
     private static final int F_GETPIPE_SZ = 1032;
     private static final short POLLIN = 1;
     private static final short POLLOUT = 4;
     private static final short POLLHUP = 16;
-    private static final int EINTR = 4;
-    private static final int EAGAIN = 11;
-
     private static final MethodHandle OPEN =
             linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
     private static final MethodHandle DUP = linkFunction("dup", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-    private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle PIPE = linkFunction("pipe", FunctionDescriptor.of(JAVA_INT, ADDRESS));
     private static final MethodHandle TEE =
             linkFunction("tee", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT));
-    private static final MethodHandle READ =
-            linkFunction("read", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG));
+    private static final MethodHandle SPLICE = linkFunction(
+            "splice", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
     private static final MethodHandle POLL =
             linkFunction("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
     private static final MethodHandle FCNTL = linkFunction(
             "fcntl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT), Linker.Option.firstVariadicArg(2));
 
-    private final Arena arena = Arena.ofAuto();
-
-    /** On Linux, its only field is {@code errno}. */
-    private final MemorySegment callState = arena.allocate(Linker.Option.captureStateLayout());
-
-    private final MemorySegment nativeBuffer = arena.allocate(MAX_READ_BYTES);
+    private final SystemCalls calls;
+    private final MemorySegment peekedBytes;
 
     /** A {@code struct pollfd}. */
-    private final MemorySegment pollRequest = arena.allocate(JAVA_INT, 2);
+    private final MemorySegment pollRequest;
 
-    private final String name;
     private final int descriptor;
     private final int copyReadDescriptor;
     private final int copyWriteDescriptor;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
 
     /** Opens the named pipe {@code path}, or standard input if it is null. It does not wait for a writer. */
-    LinuxPipe(@Nullable Path path) throws IOException {
-        name = path == null ? "standard input" : path.toString();
-        descriptor = requireSuccess(
-                path == null ? callFunction(DUP, 0) : callFunction(OPEN, arena.allocateFrom(name), O_NONBLOCK));
-        MemorySegment descriptors = arena.allocate(JAVA_INT, 2);
-        requireSuccess(callFunction(PIPE, descriptors));
+    public LinuxPipe(@Nullable Path path) throws IOException {
+        calls = new SystemCalls("cannot spool " + (path == null ? "standard input" : path));
+        peekedBytes = calls.arena.allocate(MAX_PEEK_BYTES);
+        pollRequest = calls.arena.allocate(JAVA_INT, 2);
+        descriptor = path == null
+                ? calls.callFunction(DUP, 0)
+                : calls.callFunction(OPEN, calls.arena.allocateFrom(path.toString()), SystemCalls.O_NONBLOCK);
+        MemorySegment descriptors = calls.arena.allocate(JAVA_INT, 2);
+        calls.callFunction(PIPE, descriptors);
         copyReadDescriptor = descriptors.getAtIndex(JAVA_INT, 0);
         copyWriteDescriptor = descriptors.getAtIndex(JAVA_INT, 1);
-        tryResize(copyWriteDescriptor, getCapacity(descriptor));
+        tryResize(copyWriteDescriptor, getCapacity());
     }
 
-    /** Copies the first bytes of the pipe to {@code target}, and returns their count. It does not block. */
-    int peekBytes(byte[] target) throws IOException {
-        int byteCount = requireSuccess(
-                callFunction(TEE, descriptor, copyWriteDescriptor, (long) target.length, SPLICE_F_NONBLOCK));
-        return byteCount == 0 ? 0 : readBytes(copyReadDescriptor, target, 0, byteCount);
-    }
-
-    /** Consumes bytes that {@link #peekBytes} has returned. */
-    int readBytes(byte[] target, int offset, int length) throws IOException {
-        return readBytes(descriptor, target, offset, length);
-    }
-
-    /** Returns whether the first {@code byteCount} bytes occupy all pages of the pipe, so that a writer may be blocked. */
-    boolean isFilledBy(int byteCount) throws IOException {
-        int copiedCount =
-                requireSuccess(callFunction(TEE, descriptor, copyWriteDescriptor, (long) byteCount, SPLICE_F_NONBLOCK));
+    /**
+     * Waits briefly, and returns the number of bytes that {@link #moveBytes} may move, or -1 if the pipe is empty and its
+     * writers have closed it. They end within a line only if no writer could complete that line otherwise.
+     */
+    public int waitForLines() throws IOException {
+        boolean isHungUp = (pollEvents(descriptor, POLLIN, POLL_TIMEOUT_MILLIS) & POLLHUP) != 0;
+        int byteCount = calls.callFunction(TEE, descriptor, copyWriteDescriptor, MAX_PEEK_BYTES, SPLICE_F_NONBLOCK);
+        if (byteCount == 0) {
+            return isHungUp ? -1 : 0;
+        }
         boolean isFull = (pollEvents(copyWriteDescriptor, POLLOUT, 0) & POLLOUT) == 0;
-        requireSuccess(callFunction(READ, copyReadDescriptor, nativeBuffer, (long) copiedCount));
-        return isFull;
+        calls.callFunction(SystemCalls.READ, copyReadDescriptor, peekedBytes, (long) byteCount);
+        for (int end = byteCount; end > 0; end--) {
+            byte last = peekedBytes.get(JAVA_BYTE, end - 1);
+            if (last == '\n' || last == '\r') {
+                backoffNanos = MIN_BACKOFF_NANOS;
+                return end;
+            }
+        }
+        if (isHungUp || byteCount > Input.MAX_RECORD_BYTES || (isFull && !tryDoubleCapacity())) {
+            return byteCount;
+        }
+        LockSupport.parkNanos(backoffNanos);
+        backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        return 0;
     }
 
-    /** Returns false if the kernel's limits do not permit it. */
-    boolean tryDoubleCapacity() throws IOException {
-        int capacity = 2 * getCapacity(descriptor);
-        return tryResize(descriptor, capacity) && tryResize(copyWriteDescriptor, capacity);
-    }
-
-    /** Returns whether the pipe has had a writer, and has none now. */
-    boolean isHungUp() throws IOException {
-        return (pollEvents(descriptor, POLLIN, 0) & POLLHUP) != 0;
-    }
-
-    /** Returns at once if the pipe is not empty. */
-    void waitForBytes(int timeoutMillis) throws IOException {
-        pollEvents(descriptor, POLLIN, timeoutMillis);
+    /** Moves up to {@code byteCount} bytes to {@code offset} of the existing {@code file}, and returns their number. */
+    public int moveBytes(Path file, long offset, int byteCount) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            int fileDescriptor = calls.callFunction(OPEN, arena.allocateFrom(file.toString()), O_WRONLY);
+            if (fileDescriptor == 0) {
+                return 0;
+            }
+            try {
+                return calls.callFunction(
+                        SPLICE,
+                        descriptor,
+                        MemorySegment.NULL,
+                        fileDescriptor,
+                        arena.allocateFrom(JAVA_LONG, offset),
+                        (long) byteCount,
+                        SPLICE_F_NONBLOCK);
+            } finally {
+                calls.tryCallFunction(SystemCalls.CLOSE, fileDescriptor);
+            }
+        }
     }
 
     @Override
     public void close() throws IOException {
-        callFunction(CLOSE, descriptor);
-        callFunction(CLOSE, copyReadDescriptor);
-        callFunction(CLOSE, copyWriteDescriptor);
+        for (int pipeDescriptor : new int[] {descriptor, copyReadDescriptor, copyWriteDescriptor}) {
+            calls.tryCallFunction(SystemCalls.CLOSE, pipeDescriptor);
+        }
+    }
+
+    /** Returns false if the kernel's limits do not permit it. */
+    private boolean tryDoubleCapacity() throws IOException {
+        int capacity = 2 * getCapacity();
+        return tryResize(descriptor, capacity) && tryResize(copyWriteDescriptor, capacity);
     }
 
     private boolean tryResize(int pipeDescriptor, int capacity) throws IOException {
-        return callFunction(FCNTL, pipeDescriptor, F_SETPIPE_SZ, capacity) >= 0;
+        return calls.tryCallFunction(FCNTL, pipeDescriptor, F_SETPIPE_SZ, capacity) >= 0;
     }
 
-    private int getCapacity(int pipeDescriptor) throws IOException {
-        return requireSuccess(callFunction(FCNTL, pipeDescriptor, F_GETPIPE_SZ, 0));
-    }
-
-    private int readBytes(int pipeDescriptor, byte[] target, int offset, int length) throws IOException {
-        int byteCount = requireSuccess(callFunction(READ, pipeDescriptor, nativeBuffer, (long) length));
-        MemorySegment.copy(nativeBuffer, JAVA_BYTE, 0, target, offset, byteCount);
-        return byteCount;
+    private int getCapacity() throws IOException {
+        return calls.callFunction(FCNTL, descriptor, F_GETPIPE_SZ, 0);
     }
 
     private short pollEvents(int pipeDescriptor, short events, int timeoutMillis) throws IOException {
         pollRequest.set(JAVA_INT, 0, pipeDescriptor);
         pollRequest.set(JAVA_SHORT, 4, events);
-        return requireSuccess(callFunction(POLL, pollRequest, 1L, timeoutMillis)) == 0
-                ? 0
-                : pollRequest.get(JAVA_SHORT, 6);
-    }
-
-    /** A call that may be repeated has the result 0. */
-    private int requireSuccess(int result) throws IOException {
-        int errorNumber = callState.get(JAVA_INT, 0);
-        if (result < 0 && errorNumber != EAGAIN && errorNumber != EINTR) {
-            throw new IOException("cannot read " + name + ": errno " + errorNumber);
-        }
-        return Math.max(result, 0);
-    }
-
-    private int callFunction(MethodHandle function, Object... arguments) throws IOException {
-        try {
-            return ((Number) function.invoke(callState, arguments)).intValue();
-        } catch (Throwable error) {
-            throw new IOException("cannot read " + name, error);
-        }
-    }
-
-    @SuppressWarnings("restricted") // The launchers enable native access.
-    private static MethodHandle linkFunction(String name, FunctionDescriptor signature, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                        linker.defaultLookup().findOrThrow(name),
-                        signature,
-                        Stream.concat(Stream.of(options), Stream.of(Linker.Option.captureCallState("errno")))
-                                .toArray(Linker.Option[]::new))
-                .asSpreader(Object[].class, signature.argumentLayouts().size());
+        return calls.callFunction(POLL, pollRequest, 1L, timeoutMillis) == 0 ? 0 : pollRequest.get(JAVA_SHORT, 6);
     }
 }

@@ -67,7 +67,8 @@ final class MarkerConverter {
         } catch (AustralisException exception) {
             String cause = "the marker has no valid time: " + exception.getMessage()
                     + (projection == null ? ", or a marker_time expression" : "");
-            return RowChunk.createRejected(new Rejection(input.name(), line.lineNumber(), null, cause, line.text()));
+            return RowChunk.createRejected(
+                    List.of(new Rejection(input.name(), line.lineNumber(), null, cause, line.text())));
         }
     }
 

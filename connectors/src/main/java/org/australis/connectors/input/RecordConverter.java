@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -64,22 +63,13 @@ final class RecordConverter {
     }
 
     RowChunk convertRecords(List<TextRecord> records) {
-        RowChunk chunk = convertRecords(records, _ -> false);
-        return format instanceof DelimitedFormat delimited
-                        && delimited.hasEmptyStrings()
-                        && records.stream().anyMatch(source -> source.text().contains("\"\""))
-                ? chunk.withReconversion(isLegacyLine -> convertRecords(records, isLegacyLine))
-                : chunk;
-    }
-
-    private RowChunk convertRecords(List<TextRecord> records, LongPredicate isLegacyLine) {
         long readNanos = System.nanoTime();
         List<Rejection> rejections = new ArrayList<>();
         List<TextRecord> parsedRecords = new ArrayList<>(records.size());
         List<@Nullable String[]> fieldsByRecord = new ArrayList<>(records.size());
         for (TextRecord source : records) {
             try {
-                @Nullable String[] fields = parseFields(source, isLegacyLine.test(source.lineNumber()));
+                @Nullable String[] fields = parseFields(source);
                 if (fields != null) {
                     parsedRecords.add(source);
                     fieldsByRecord.add(fields);
@@ -120,16 +110,15 @@ final class RecordConverter {
         return new RowChunk(input.name(), rows, rowRecords, rejections);
     }
 
-    private @Nullable String @Nullable [] parseFields(TextRecord source, boolean isLegacyLine) {
+    private @Nullable String @Nullable [] parseFields(TextRecord source) {
         if (!source.validUtf8()) {
             throw AustralisException.invalid(source.describeEncodingError());
         }
         @Nullable String[] fields = format.parseFields(source.text());
         if (fields != null) {
             for (int index = 0; index < fields.length; index++) {
-                boolean isEmptyValue = "".equals(fields[index])
-                        && format instanceof DelimitedFormat
-                        && (isLegacyLine || !sources.isStringField(index));
+                boolean isEmptyValue =
+                        "".equals(fields[index]) && format instanceof DelimitedFormat && !sources.isStringField(index);
                 fields[index] = isEmptyValue || layout.nullMarker().matchesField(fields[index]) ? null : fields[index];
             }
         }

@@ -3,22 +3,17 @@ package org.australis.connectors.input;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import org.australis.core.AustralisException;
+import java.util.Objects;
 import org.australis.core.batch.RowHash;
 import org.australis.core.wire.Json;
 import org.jspecify.annotations.Nullable;
@@ -35,63 +30,86 @@ public final class RejectionLog implements Closeable {
 
     private final ErrorPolicy policy;
     private final @Nullable Path path;
-    private final OutputStream file;
+
+    /** Null if lines are appended durably to {@link #path}. */
+    private final @Nullable OutputStream file;
+
     private final PrintWriter messages;
     private long count;
 
     /** The lines that earlier passes over the input have written. Each cancels one line for the same record. */
     private final Long2IntOpenHashMap earlierCountsByHash = new Long2IntOpenHashMap();
 
-    private boolean endsWithinLine;
+    /** Replaces the file {@code path}. */
+    public RejectionLog(ErrorPolicy policy, @Nullable Path path, PrintWriter messages) throws IOException {
+        this(policy, path, messages, path == null ? OutputStream.nullOutputStream() : Files.newOutputStream(path));
+    }
 
-    /** By default, {@code openOptions} replace an existing file. */
-    public RejectionLog(ErrorPolicy policy, @Nullable Path path, PrintWriter messages, OpenOption... openOptions)
-            throws IOException {
+    private RejectionLog(ErrorPolicy policy, @Nullable Path path, PrintWriter messages, @Nullable OutputStream file) {
         this.policy = policy;
         this.path = path;
         this.messages = messages;
-        file = path == null ? OutputStream.nullOutputStream() : Files.newOutputStream(path, openOptions);
+        this.file = file;
     }
 
-    public boolean skipsRows() {
-        return policy == ErrorPolicy.SKIP;
+    /** Returns a log that appends durably to the regular file {@code path}, which it creates at the first rejection. Processes may share it. */
+    public static RejectionLog createAppending(ErrorPolicy policy, Path path, PrintWriter messages) {
+        return new RejectionLog(policy, path, messages, null);
+    }
+
+    public @Nullable Path getPath() {
+        return path;
     }
 
     /** Call it before each pass over input that may be repeated, once the earlier runs of that input have ended. */
     public void loadEarlierRejections() {
         earlierCountsByHash.clear();
-        if (path == null || !Files.isRegularFile(path) || !Files.isReadable(path)) {
-            return;
-        }
-        // Unlike Files.lines, this reader accepts a character that a failed write has cut.
-        try (FileChannel channel = FileChannel.open(path);
-                BufferedReader reader = new BufferedReader(
-                        new InputStreamReader(Channels.newInputStream(channel), StandardCharsets.UTF_8))) {
-            reader.lines().forEach(this::countEarlierLine);
-            ByteBuffer lastByte = ByteBuffer.allocate(1);
-            endsWithinLine = channel.read(lastByte, Math.max(0, channel.size() - 1)) == 1 && lastByte.get(0) != '\n';
+        try {
+            if (file == null) {
+                LineFiles.visitLines(Objects.requireNonNull(path), this::countEarlierLine);
+            }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read " + path, exception);
         }
     }
 
-    /** Like {@link #addRejection} for each, but all are in the file before the first is thrown. */
+    /** Writes all of {@code rejections}, and then throws the first as INVALID under {@link ErrorPolicy#FAIL}. */
     public void addRejections(List<Rejection> rejections) {
-        if (policy == ErrorPolicy.FAIL && !rejections.isEmpty()) {
-            rejections.forEach(this::writeRejection);
-            throw AustralisException.invalid(rejections.getFirst().toString());
-        }
-        rejections.forEach(this::addRejection);
+        addRejections(rejections, policy);
     }
 
-    /** Throws INVALID under {@link ErrorPolicy#FAIL}. The file is unbuffered, so a killed process leaves it complete. */
-    public void addRejection(Rejection rejection) {
-        writeRejection(rejection);
-        if (policy == ErrorPolicy.FAIL) {
-            throw AustralisException.invalid(rejection.toString());
+    /** Applies {@code inputPolicy} instead of the log's own. */
+    public void addRejections(List<Rejection> rejections, ErrorPolicy inputPolicy) {
+        writeRejections(rejections);
+        for (Rejection rejection : rejections) {
+            if (inputPolicy == ErrorPolicy.FAIL) {
+                throw new BadRowException(rejection);
+            }
+            if (++count <= MAX_PRINTED_COUNT) {
+                messages.println("skipped " + rejection);
+            }
         }
-        if (++count <= MAX_PRINTED_COUNT) {
-            messages.println("skipped " + rejection);
+    }
+
+    /** Only writes {@code rejections} to the file. */
+    public void writeRejections(List<Rejection> rejections) {
+        try {
+            List<String> lines = new ArrayList<>();
+            for (Rejection rejection : rejections) {
+                long hash = hashRecord(rejection.file(), rejection.line(), rejection.text());
+                if (rejection.line() != Rejection.NO_LINE && earlierCountsByHash.get(hash) > 0) {
+                    earlierCountsByHash.addTo(hash, -1);
+                } else {
+                    lines.add(Json.MAPPER.writeValueAsString(rejection));
+                }
+            }
+            if (file == null) {
+                LineFiles.appendLines(Objects.requireNonNull(path), lines);
+            } else if (!lines.isEmpty()) {
+                file.write((String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + path, exception);
         }
     }
 
@@ -117,25 +135,11 @@ public final class RejectionLog implements Closeable {
                 .reduce(RowHash.mix(lineNumber), (hash, character) -> RowHash.mix(hash + character));
     }
 
-    /** Only writes it to the file, for a command that fails with another error. */
-    public void writeRejection(Rejection rejection) {
-        long hash = hashRecord(rejection.file(), rejection.line(), rejection.text());
-        if (earlierCountsByHash.get(hash) > 0) {
-            earlierCountsByHash.addTo(hash, -1);
-            return;
-        }
-        try {
-            String line = (endsWithinLine ? "\n" : "") + Json.MAPPER.writeValueAsString(rejection) + "\n";
-            file.write(line.getBytes(StandardCharsets.UTF_8));
-            endsWithinLine = false;
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot write " + path, exception);
-        }
-    }
-
     @Override
     public void close() throws IOException {
-        file.close();
+        if (file != null) {
+            file.close();
+        }
         if (count > 0) {
             messages.println("skipped rows: " + count
                     + (path == null ? "; --rejects FILE lists them all" : ", listed in " + path));

@@ -6,9 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -30,8 +28,7 @@ public final class RowChunk {
     private final long connection;
     private final boolean endsConnection;
 
-    /** Null unless a record may have a quoted empty field that is read as an empty string. */
-    private final @Nullable Function<LongPredicate, RowChunk> reconversion;
+    private final @Nullable TextPosition endPosition;
 
     RowChunk(String inputName, Batch rows, List<TextRecord> rowRecords, List<Rejection> rejections) {
         this(inputName, rows, rowRecords, rejections, OptionalLong.empty(), NO_CONNECTION, false, null);
@@ -45,8 +42,8 @@ public final class RowChunk {
             OptionalLong marker,
             long connection,
             boolean endsConnection,
-            @Nullable Function<LongPredicate, RowChunk> reconversion) {
-        this.reconversion = reconversion;
+            @Nullable TextPosition endPosition) {
+        this.endPosition = endPosition;
         this.connection = connection;
         this.endsConnection = endsConnection;
         this.marker = marker;
@@ -61,32 +58,27 @@ public final class RowChunk {
                 "marker", Batch.EMPTY, List.of(line), List.of(), OptionalLong.of(boundary), NO_CONNECTION, false, null);
     }
 
-    public static RowChunk createRejected(Rejection rejection) {
-        return new RowChunk(rejection.file(), Batch.EMPTY, List.of(), List.of(rejection));
+    public static RowChunk createRejected(List<Rejection> rejections) {
+        return new RowChunk("", Batch.EMPTY, List.of(), rejections);
+    }
+
+    /** Returns the time of a row. A marker is row 0. */
+    public long getTime(int row) {
+        return marker.isPresent() ? marker.getAsLong() : rows.times()[row];
     }
 
     /** Returns the chunk as one of a connection. They are numbered from 1 in the order of their arrival. */
     public RowChunk withConnection(long number, boolean isLast) {
-        return new RowChunk(inputName, rows, rowRecords, rejections, marker, number, isLast, reconversion);
+        return new RowChunk(inputName, rows, rowRecords, rejections, marker, number, isLast, endPosition);
     }
 
-    RowChunk withReconversion(Function<LongPredicate, RowChunk> function) {
-        return new RowChunk(inputName, rows, rowRecords, rejections, marker, connection, endsConnection, function);
+    public RowChunk withEndPosition(TextPosition position) {
+        return new RowChunk(inputName, rows, rowRecords, rejections, marker, connection, endsConnection, position);
     }
 
-    public boolean mayHaveQuotedEmptyStrings() {
-        return reconversion != null;
-    }
-
-    /** Converts the records again. A quoted empty field is NULL in those whose line number {@code isLegacyLine} accepts. */
-    public RowChunk convertLegacyLines(LongPredicate isLegacyLine) {
-        return reconversion == null
-                ? this
-                : reconversion.apply(isLegacyLine).withConnection(connection, endsConnection);
-    }
-
-    public String getInputName() {
-        return inputName;
+    /** Returns the position after the last record, or null if no reader can continue there. */
+    public @Nullable TextPosition getEndPosition() {
+        return endPosition;
     }
 
     public long getConnection() {
@@ -116,8 +108,20 @@ public final class RowChunk {
         return rejections;
     }
 
-    /** Returns the chunk without the rows for whose index {@code findCause} is not null. They become rejections. */
+    /** Returns the chunk without the rows for whose index {@code findCause} is not null. They become rejections. A marker is row 0. */
     public RowChunk rejectRows(@Nullable String column, IntFunction<@Nullable String> findCause) {
+        String markerCause = marker.isPresent() ? findCause.apply(0) : null;
+        if (markerCause != null) {
+            return new RowChunk(
+                    inputName,
+                    rows,
+                    List.of(),
+                    List.of(createRejection(0, null, markerCause)),
+                    OptionalLong.empty(),
+                    connection,
+                    endsConnection,
+                    endPosition);
+        }
         IntArrayList keptIndexes = new IntArrayList(rows.rowCount());
         List<Rejection> newRejections = new ArrayList<>();
         for (int row = 0; row < rows.rowCount(); row++) {
@@ -138,11 +142,11 @@ public final class RowChunk {
                 Arrays.stream(keptRows).mapToObj(rowRecords::get).toList(),
                 Stream.concat(rejections.stream(), newRejections.stream())
                         .sorted(Comparator.comparingLong(Rejection::line))
-                        .toList());
-    }
-
-    public String getText(int row) {
-        return rowRecords.get(row).text();
+                        .toList(),
+                marker,
+                connection,
+                endsConnection,
+                endPosition);
     }
 
     public long getLineNumber(int row) {

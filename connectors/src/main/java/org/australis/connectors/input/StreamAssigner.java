@@ -69,18 +69,6 @@ public final class StreamAssigner {
         return convertText(table, table.streamColumn(), name, name);
     }
 
-    public static String formatStreamLabel(Object value) {
-        return "stream " + Values.quoteText(value.toString());
-    }
-
-    /** Returns the {@link #formatStreamLabel} of a rejection's stream, if the cause is that this stream is not accepted. */
-    public static @Nullable String findUnknownStreamLabel(Rejection rejection) {
-        int end = rejection.cause().indexOf(" is not ");
-        return rejection.cause().startsWith("stream ") && end > 0
-                ? rejection.cause().substring(0, end)
-                : null;
-    }
-
     /** Completes the converted values of a row that was read by {@code readNanos}, or throws {@link ColumnException}. */
     void assignStream(@Nullable Object[] values, long time, long readNanos) {
         Object value = table.streamColumn() < 0 ? null : values[table.streamColumn()];
@@ -90,7 +78,9 @@ public final class StreamAssigner {
                 throw new ColumnException(table.streamColumn(), "the row names no stream, and there is no default one");
             }
             if (value != null && unknownStreamCause != null) {
-                throw new ColumnException(table.streamColumn(), formatStreamLabel(value) + " " + unknownStreamCause);
+                throw new ColumnException(
+                        table.streamColumn(),
+                        "stream " + Values.quoteText(value.toString()) + " " + unknownStreamCause);
             }
             return;
         }

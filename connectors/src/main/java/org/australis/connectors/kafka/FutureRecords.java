@@ -22,13 +22,7 @@ final class FutureRecords {
     }
 
     RowChunk rejectEarlierRecords(RowChunk chunk) {
-        if (earlierRanges.isEmpty()) {
-            return chunk;
-        }
-        String markerCause = chunk.getMarker().isPresent() ? findCause(chunk, 0) : null;
-        return markerCause != null
-                ? RowChunk.createRejected(chunk.createRejection(0, null, markerCause))
-                : chunk.rejectRows(null, row -> findCause(chunk, row));
+        return earlierRanges.isEmpty() ? chunk : chunk.rejectRows(null, row -> findCause(chunk, row));
     }
 
     /** Adds the records of {@code rejectedOffsets} that are after {@code acceptedTime}, and returns whether one was new. */
@@ -36,7 +30,7 @@ final class FutureRecords {
         boolean hasChanged = false;
         int recordCount = chunk.getMarker().isPresent() ? 1 : chunk.getRows().rowCount();
         for (int row = 0; row < recordCount && !rejectedOffsets.isEmpty(); row++) {
-            long time = getTime(chunk, row);
+            long time = chunk.getTime(row);
             long offset = chunk.getLineNumber(row);
             FutureRange last = ranges.peekLast();
             if (time <= acceptedTime
@@ -66,16 +60,12 @@ final class FutureRecords {
 
     private @Nullable String findCause(RowChunk chunk, int row) {
         long offset = chunk.getLineNumber(row);
-        long time = getTime(chunk, row);
+        long time = chunk.getTime(row);
         return earlierRanges.stream()
                         .anyMatch(range -> range.firstOffset() <= offset
                                 && offset <= range.lastOffset()
                                 && time >= range.minTime())
                 ? "an earlier run has rejected the record as ahead of the clock"
                 : null;
-    }
-
-    private static long getTime(RowChunk chunk, int row) {
-        return chunk.getMarker().orElseGet(() -> chunk.getRows().times()[row]);
     }
 }

@@ -1,9 +1,9 @@
 package org.australis.connectors.kafka;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -56,6 +57,9 @@ final class KafkaFeed implements RowFeed {
     private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
     private final Deque<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
     private final TopicProbe probe;
+
+    /** The partitions that are newer than the group's position. They lack no row. */
+    private final Set<TopicPartition> addedPartitions = new HashSet<>();
     /** An admin client has one request in flight per broker, so the waits behind those of {@link #probe} would count as outages. */
     private final TopicProbe clockTopicProbe;
 
@@ -71,7 +75,6 @@ final class KafkaFeed implements RowFeed {
 
     private boolean needsCommit;
     private @Nullable CompletableFuture<ClockProbe> clockProbe;
-    private boolean hasAcknowledgement;
     private long requestNanos = System.nanoTime();
 
     private long boundary = Timestamps.BEGINNING;
@@ -93,17 +96,14 @@ final class KafkaFeed implements RowFeed {
         this.filters = filters;
         consumer = new TopicConsumer(input);
         probe = new TopicProbe(input);
-        clockTopicProbe = input.boundaries().maxLag() == null ? probe : probe.openSeparateClient();
-        outages = new OutageTracker(
-                Objects.requireNonNullElse(input.boundaries().maxLag(), Duration.ZERO)
-                        .toNanos(),
-                System.nanoTime());
+        clockTopicProbe = input.boundaries().maxLagNanos() == null ? probe : probe.openSeparateClient();
+        outages =
+                new OutageTracker(Objects.requireNonNullElse(input.boundaries().maxLagNanos(), 0L), System.nanoTime());
     }
 
     @Override
     public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException {
-        // Before the first acknowledgement, a commit would hide missing input from the next run.
-        if (needsCommit && (hasAcknowledgement || describeMissingInput() == null)) {
+        if (needsCommit) {
             boolean isCommitted = consumer.tryCommitOffsets(collectOffsets());
             outages.recordRequest(isCommitted, System.nanoTime());
             if (!isCommitted) {
@@ -148,24 +148,41 @@ final class KafkaFeed implements RowFeed {
     }
 
     @Override
-    public long getInputStart() {
-        long incompleteEnd = getIncompleteEnd();
-        return incompleteEnd == Timestamps.BEGINNING ? Timestamps.END : incompleteEnd;
+    public long getCompleteFrom() {
+        return findLatestTime(PartitionCursor::getCompleteFrom);
     }
 
     @Override
-    public long getIncompleteEnd() {
+    public long getStartBoundary() {
+        return findLatestTime(PartitionCursor::getStartBoundary);
+    }
+
+    /** Ignores the added partitions, and those that have never had a record when the input ends. */
+    private long findLatestTime(ToLongFunction<PartitionCursor> times) {
+        return readers.entrySet().stream()
+                .filter(entry -> !addedPartitions.contains(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(reader -> !reader.hasEnded() || reader.cursor.getOffset() > 0)
+                .mapToLong(reader -> times.applyAsLong(reader.cursor))
+                .max()
+                .orElse(Timestamps.END);
+    }
+
+    @Override
+    public boolean mayRepeatInput() {
         return readers.values().stream()
-                .mapToLong(reader -> reader.cursor.getCompleteFrom())
-                .reduce(Timestamps.BEGINNING, Math::max);
+                .allMatch(reader -> reader.cursor.getStart().position().offset() == 0);
     }
 
+    /** Without a topic id, a topic cannot be told from an earlier one of the same name. */
     @Override
-    public @Nullable String describeMissingInput() {
-        return consumer.getUnverifiedOffsets().isEmpty()
+    public @Nullable String getInputId() {
+        return topicId.equals(Uuid.ZERO_UUID)
                 ? null
-                : "Kafka no longer has the records before " + consumer.getUnverifiedOffsets() + ", and group '"
-                        + input.group() + "' is new or its offsets have expired";
+                : topicId + "-"
+                        + readers.values().stream()
+                                .mapToLong(reader -> reader.cursor.getStart().originOffset())
+                                .sum();
     }
 
     @Override
@@ -188,9 +205,11 @@ final class KafkaFeed implements RowFeed {
     /** Unchanged offsets are committed too, since Kafka expires them by the time of their last commit. */
     @Override
     public void recordAcknowledgement(long time) {
-        acknowledgedBoundary = time;
-        hasAcknowledgement = true;
-        if (System.nanoTime() - commitNanos >= COMMIT_INTERVAL_NANOS) {
+        boolean isFirst = acknowledgedBoundary == Timestamps.BEGINNING && time != Timestamps.BEGINNING;
+        acknowledgedBoundary = Math.max(acknowledgedBoundary, time);
+        if (isFirst) {
+            needsCommit |= !consumer.tryCommitOffsets(collectOffsets());
+        } else if (System.nanoTime() - commitNanos >= COMMIT_INTERVAL_NANOS) {
             commitNanos = System.nanoTime();
             consumer.commitInBackground(collectOffsets());
         }
@@ -246,7 +265,7 @@ final class KafkaFeed implements RowFeed {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND,
                     "Kafka topic '" + input.topic() + "' was deleted and created again, so its unread rows may be lost."
-                            + " If they exist elsewhere, ingest them first. The next run starts at the earliest record");
+                            + " The next run starts at the earliest record, after a gap");
         }
     }
 
@@ -267,7 +286,12 @@ final class KafkaFeed implements RowFeed {
 
         Map<TopicPartition, Long> endOffsets =
                 input.exitsAtEnd() ? probe.fetchHighWatermarks(checkpoints.keySet()) : Map.of();
+        boolean hasPosition = !readers.isEmpty()
+                || checkpoints.values().stream().anyMatch(start -> start.acknowledgedTime() != Timestamps.BEGINNING);
         checkpoints.forEach((partition, start) -> {
+            if (hasPosition && start.equals(PartitionCheckpoint.createAt(0))) {
+                addedPartitions.add(partition);
+            }
             PartitionCursor cursor = new PartitionCursor(filters.get(), start);
             cursor.advanceBoundary(boundary, "the rest of the topic");
             long endOffset = endOffsets.getOrDefault(partition, Long.MAX_VALUE);
@@ -304,7 +328,7 @@ final class KafkaFeed implements RowFeed {
             clockProbe = null;
             clockNanos = System.nanoTime();
         } else if (clockProbe == null
-                && input.boundaries().maxLag() != null
+                && input.boundaries().maxLagNanos() != null
                 && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
             Set<TopicPartition> partitions = Set.copyOf(readers.keySet());
             clockProbe = CompletableFuture.supplyAsync(

@@ -18,17 +18,19 @@ import org.australis.core.value.Values;
  * @param position every row before its offset is acknowledged
  * @param readOffset a row before it whose time is before {@code acknowledgedTime} is acknowledged too; a later one is late
  * @param clockBoundaries those of {@code --max-lag} on which an unacknowledged segment may depend, in offset order
+ * @param originOffset the offset from which the group has read the partition without a gap
  */
 record PartitionCheckpoint(
         Position position,
         long readOffset,
         long acknowledgedTime,
         List<ClockBoundary> clockBoundaries,
-        List<FutureRange> futureRanges) {
+        List<FutureRange> futureRanges,
+        long originOffset) {
     private static final String FORMAT_NAME = "australis/";
 
-    /** Version 1 has no clock boundaries. */
-    private static final String FORMAT = FORMAT_NAME + "2";
+    /** Version 1 has no clock boundaries, and version 2 no origin. */
+    private static final String FORMAT = FORMAT_NAME + "3";
 
     private static final Pattern TOPIC_ID_SUFFIX = Pattern.compile("#([-\\w]{22})$");
 
@@ -47,7 +49,8 @@ record PartitionCheckpoint(
                 offset,
                 Timestamps.BEGINNING,
                 List.of(),
-                List.of());
+                List.of(),
+                offset);
     }
 
     /** A run may commit to a new topic of the same name before it detects the change. */
@@ -65,11 +68,12 @@ record PartitionCheckpoint(
         if (!metadata.startsWith(FORMAT_NAME)) {
             return createAt(committed.offset());
         }
-        if (!metadata.matches(FORMAT_NAME + "[12]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*")) {
+        if (!metadata.matches(FORMAT_NAME + "[123]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+)?")) {
             throw AustralisException.corrupt("the committed offset has the metadata " + Values.quoteText(metadata)
                     + "; expected the format " + FORMAT);
         }
-        String[] parts = metadata.split(";", -1);
+        String[] stateAndOrigin = metadata.split("@", -1);
+        String[] parts = stateAndOrigin[0].split(";", -1);
         List<FutureRange> futureRanges = Arrays.stream(parts)
                 .skip(1)
                 .map(part -> part.split(" ", -1))
@@ -89,7 +93,8 @@ record PartitionCheckpoint(
                 fields[2],
                 fields[3],
                 clockBoundaries,
-                futureRanges);
+                futureRanges,
+                stateAndOrigin.length > 1 ? Long.parseLong(stateAndOrigin[1]) : 0);
     }
 
     OffsetAndMetadata encodeOffset(Uuid topicId) {
@@ -104,6 +109,6 @@ record PartitionCheckpoint(
                                 .map(range ->
                                         ";" + range.firstOffset() + " " + range.lastOffset() + " " + range.minTime())
                                 .collect(Collectors.joining())
-                        + (topicId.equals(Uuid.ZERO_UUID) ? "" : "#" + topicId));
+                        + "@" + originOffset + (topicId.equals(Uuid.ZERO_UUID) ? "" : "#" + topicId));
     }
 }

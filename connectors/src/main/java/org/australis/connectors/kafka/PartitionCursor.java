@@ -64,9 +64,16 @@ final class PartitionCursor {
     /** Returns the time from which this run has every row of the partition, or END while that is unknown. */
     long getCompleteFrom() {
         return start.acknowledgedTime() != Timestamps.BEGINNING
-                        || start.position().offset() == 0
                 ? start.acknowledgedTime()
                 : filter.getPrecedingRowsEnd();
+    }
+
+    long getStartBoundary() {
+        return start.acknowledgedTime() != Timestamps.BEGINNING ? start.acknowledgedTime() : filter.getStartBoundary();
+    }
+
+    PartitionCheckpoint getStart() {
+        return start;
     }
 
     long getOffset() {
@@ -110,7 +117,7 @@ final class PartitionCursor {
         }
         hasRejectedSinceClockBoundary = false;
         appliedClockBoundaries.add(pendingClockBoundaries.removeFirst());
-        filter.advanceBoundary(appliedClockBoundaries.getLast().time(), DisorderFilter.CLOCK_ORIGIN);
+        filter.advanceClockBoundary(appliedClockBoundaries.getLast().time());
     }
 
     /** Returns the unacknowledged rows of the chunk that ends before {@code nextOffset}. */
@@ -157,6 +164,7 @@ final class PartitionCursor {
                 time,
                 Stream.concat(appliedClockBoundaries.stream(), pendingClockBoundaries.stream())
                         .toList(),
-                futureRecords.trimRanges(acknowledgedPosition.offset()));
+                futureRecords.trimRanges(acknowledgedPosition.offset()),
+                start.originOffset());
     }
 }

@@ -27,8 +27,6 @@ final class TopicConsumer implements AutoCloseable {
 
     private final KafkaInput input;
     private final KafkaConsumer<byte[], byte[]> consumer;
-    /** The first retained offset of each partition that has deleted records and no committed offset. */
-    private final Map<TopicPartition, Long> unverifiedOffsets = new HashMap<>();
 
     TopicConsumer(KafkaInput input) {
         this.input = input;
@@ -37,10 +35,6 @@ final class TopicConsumer implements AutoCloseable {
 
     int fetchPartitionCount() {
         return listPartitions(consumer, input.topic()).size();
-    }
-
-    Map<TopicPartition, Long> getUnverifiedOffsets() {
-        return unverifiedOffsets;
     }
 
     /** Assigns those of the topic's {@code partitionCount} partitions that are not assigned yet, and returns where each resumes. */
@@ -60,8 +54,11 @@ final class TopicConsumer implements AutoCloseable {
             if (committed != null && PartitionCheckpoint.isOfOtherTopic(committed, topicId)) {
                 committed = null;
             }
-            if (committed == null && firstOffset > 0) {
-                unverifiedOffsets.put(partition, firstOffset);
+            if (committed != null && committed.offset() < firstOffset) {
+                input.messages()
+                        .accept("Kafka no longer has the records of " + partition + " from offset " + committed.offset()
+                                + " to " + firstOffset);
+                committed = null;
             }
             checkpoints.put(
                     partition,
@@ -92,6 +89,8 @@ final class TopicConsumer implements AutoCloseable {
             return consumer.position(partition, Duration.ZERO);
         } catch (TimeoutException exception) {
             return -1;
+        } catch (OffsetOutOfRangeException exception) {
+            throw createLossError(exception);
         }
     }
 
@@ -99,11 +98,7 @@ final class TopicConsumer implements AutoCloseable {
         try {
             return consumer.poll(Duration.ofMillis(Math.ceilDiv(timeoutNanos, Timestamps.MILLISECOND)));
         } catch (OffsetOutOfRangeException exception) {
-            throw new AustralisException(
-                    AustralisException.Code.NOT_FOUND,
-                    "Kafka no longer has the records at " + exception.offsetOutOfRangePartitions()
-                            + ", so rows may be lost. If they exist elsewhere, ingest them first. A new --group with --resume continues without them",
-                    exception);
+            throw createLossError(exception);
         }
     }
 
@@ -142,5 +137,13 @@ final class TopicConsumer implements AutoCloseable {
     @Override
     public void close() {
         consumer.close(CloseOptions.timeout(TopicProbe.TIMEOUT));
+    }
+
+    private static AustralisException createLossError(OffsetOutOfRangeException cause) {
+        return new AustralisException(
+                AustralisException.Code.NOT_FOUND,
+                "Kafka no longer has the records at " + cause.offsetOutOfRangePartitions()
+                        + ", so rows may be lost. The next run continues after a gap",
+                cause);
     }
 }

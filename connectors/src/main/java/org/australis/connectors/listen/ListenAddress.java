@@ -2,6 +2,8 @@ package org.australis.connectors.listen;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Locale;
 import java.util.Objects;
@@ -11,7 +13,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
 
 /** Where a listener binds. Only TLS, which authenticates its senders, may be reached from beyond loopback. */
-public record ListenAddress(Protocol protocol, InetSocketAddress socketAddress) {
+public record ListenAddress(Protocol protocol, SocketAddress socketAddress) {
     private static final Pattern FORMAT =
             Pattern.compile("(?:(tcp|udp|tls):(?://)?)?(?:(\\[[^]]+]|[^:/]*):)?(\\d{1,5})", Pattern.CASE_INSENSITIVE);
 
@@ -19,15 +21,19 @@ public record ListenAddress(Protocol protocol, InetSocketAddress socketAddress) 
     public enum Protocol {
         TCP,
         UDP,
-        TLS
+        TLS,
+        UNIX
     }
 
-    /** Parses {@code [tcp|udp|tls://][HOST:]PORT}. The defaults are TCP and loopback. */
+    /** Parses {@code unix:PATH} or {@code [tcp|udp|tls://][HOST:]PORT}, whose defaults are TCP and loopback. */
     public static ListenAddress parseAddress(String text) {
+        if (text.matches("unix:.+")) {
+            return new ListenAddress(Protocol.UNIX, UnixDomainSocketAddress.of(text.replaceFirst("unix:(//)?", "")));
+        }
         Matcher matcher = FORMAT.matcher(text.strip());
         if (!matcher.matches() || Integer.parseInt(matcher.group(3)) > 0xFFFF) {
             throw AustralisException.invalid("--listen " + Values.quoteText(text)
-                    + " is not valid; expected PORT, udp://PORT or tls://HOST:PORT");
+                    + " is not valid; expected unix:PATH, tls://HOST:PORT, tcp://PORT or udp://PORT");
         }
         Protocol protocol = Protocol.valueOf(
                 Objects.requireNonNullElse(matcher.group(1), "tcp").toUpperCase(Locale.ROOT));
@@ -45,10 +51,18 @@ public record ListenAddress(Protocol protocol, InetSocketAddress socketAddress) 
         return new ListenAddress(protocol, new InetSocketAddress(host, Integer.parseInt(matcher.group(3))));
     }
 
-    /** Returns the URL, with the port that was bound. */
-    String formatUrl(int port) {
-        String host = socketAddress.getAddress().getHostAddress();
+    /** Returns whether every user of the machine can send to it. */
+    public boolean isUnauthenticated() {
+        return protocol == Protocol.TCP || protocol == Protocol.UDP;
+    }
+
+    /** Returns the URL of {@code boundAddress}, which has the port that was chosen for port 0. */
+    String formatUrl(SocketAddress boundAddress) {
+        if (!(boundAddress instanceof InetSocketAddress address)) {
+            return "unix:" + boundAddress;
+        }
+        String host = ((InetSocketAddress) socketAddress).getAddress().getHostAddress();
         return protocol.name().toLowerCase(Locale.ROOT) + "://" + (host.contains(":") ? "[" + host + "]" : host) + ":"
-                + port;
+                + address.getPort();
     }
 }

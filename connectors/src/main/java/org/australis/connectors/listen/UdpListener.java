@@ -1,11 +1,11 @@
 package org.australis.connectors.listen;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -17,14 +17,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.australis.connectors.input.Input;
-import org.australis.connectors.input.InputContext;
-import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads all datagrams as one file. Each holds whole lines. A thread of its own empties the kernel's small buffer, and lost
+ * Concatenates all datagrams. Each holds whole lines. A thread of its own empties the kernel's small buffer, and lost
  * datagrams are reported as a bad row where this machine can count them.
  */
 final class UdpListener implements SocketListener {
@@ -39,84 +37,13 @@ final class UdpListener implements SocketListener {
     private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
     private final AtomicLong overflowCount = new AtomicLong();
     private volatile @Nullable IOException failure;
-
-    /** Concatenates the datagrams. A read must have room for the largest. */
-    private final class DatagramStream extends InputStream {
-        private final InputContext context;
-        private long reportedLossCount;
-        private long lossCheckNanos = System.nanoTime();
-
-        DatagramStream(InputContext context) {
-            this.context = context;
-        }
-
-        @Override
-        public int available() {
-            return datagrams.size();
-        }
-
-        @Override
-        public int read() {
-            throw new UnsupportedOperationException("datagrams are read whole");
-        }
-
-        @Override
-        public int read(byte[] buffer, int offset, int length) throws IOException {
-            ByteBuffer target = ByteBuffer.wrap(buffer, offset, length);
-            for (byte[] next = takeDatagram();
-                    next != null;
-                    next = target.remaining() > MAX_DATAGRAM_BYTES && !hasOpenQuote(next) ? datagrams.poll() : null) {
-                target.put(next);
-                freeBytes.release(next.length + DATAGRAM_OVERHEAD_BYTES);
-            }
-            return target.position() - offset;
-        }
-
-        /** Such a datagram ends a read, so that its quoted field does not extend into the next one. */
-        private static boolean hasOpenQuote(byte[] datagram) {
-            boolean isOpen = false;
-            for (byte value : datagram) {
-                isOpen ^= value == '"';
-            }
-            return isOpen;
-        }
-
-        private byte[] takeDatagram() throws IOException {
-            try {
-                byte[] next = null;
-                while (next == null) {
-                    if (failure != null) {
-                        throw new IOException("cannot receive on " + url, failure);
-                    }
-                    reportLosses();
-                    next = datagrams.poll(LOSS_CHECK_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
-                }
-                return next;
-            } catch (InterruptedException exception) {
-                throw new InterruptedIOException("interrupted while listening on " + url);
-            }
-        }
-
-        private void reportLosses() throws IOException {
-            if (System.nanoTime() - lossCheckNanos < LOSS_CHECK_INTERVAL_NANOS) {
-                return;
-            }
-            lossCheckNanos = System.nanoTime();
-            long newLossCount = overflowCount.get() + countKernelDrops() - reportedLossCount;
-            if (newLossCount > 0) {
-                reportedLossCount += newLossCount;
-                String cause = newLossCount
-                        + " datagrams were lost to a full receive buffer; use TCP, or raise net.core.rmem_max";
-                context.tasks()
-                        .accept(() -> RowChunk.createRejected(new Rejection(url, Rejection.NO_LINE, null, cause, "")));
-            }
-        }
-    }
+    private long reportedLossCount;
+    private long lossCheckNanos = System.nanoTime();
 
     UdpListener(ListenAddress address) throws IOException {
         socket = new DatagramSocket(address.socketAddress());
         socket.setReceiveBufferSize(MAX_QUEUED_BYTES);
-        url = address.formatUrl(socket.getLocalPort());
+        url = address.formatUrl(socket.getLocalSocketAddress());
         Thread.ofPlatform().daemon().name("input-datagrams").start(this::receiveDatagrams);
     }
 
@@ -126,8 +53,48 @@ final class UdpListener implements SocketListener {
     }
 
     @Override
-    public void readChunks(Input input, InputContext context) throws IOException {
-        context.readText(input.withFraming(Input.Framing.DATAGRAMS), new DatagramStream(context));
+    public void receiveBytes(ByteSink sink) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(4 * MAX_DATAGRAM_BYTES);
+        try {
+            while (failure == null) {
+                reportLosses(sink);
+                for (byte[] next = datagrams.poll(LOSS_CHECK_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+                        next != null;
+                        next = buffer.remaining() > 2 * MAX_DATAGRAM_BYTES ? datagrams.poll() : null) {
+                    buffer.put(next);
+                    if (hasOpenQuote(next)) {
+                        buffer.put(Input.WRITER_END.getBytes(StandardCharsets.UTF_8));
+                    }
+                    freeBytes.release(next.length + DATAGRAM_OVERHEAD_BYTES);
+                }
+                sink.appendBytes(RowChunk.NO_CONNECTION, buffer.array(), buffer.position());
+                buffer.clear();
+            }
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException("interrupted while listening on " + url);
+        }
+        throw new IOException("cannot receive on " + url, failure);
+    }
+
+    private static boolean hasOpenQuote(byte[] datagram) {
+        boolean isOpen = false;
+        for (byte value : datagram) {
+            isOpen ^= value == '"';
+        }
+        return isOpen;
+    }
+
+    private void reportLosses(ByteSink sink) throws IOException {
+        if (System.nanoTime() - lossCheckNanos < LOSS_CHECK_INTERVAL_NANOS) {
+            return;
+        }
+        lossCheckNanos = System.nanoTime();
+        long newLossCount = overflowCount.get() + countKernelDrops() - reportedLossCount;
+        if (newLossCount > 0) {
+            reportedLossCount += newLossCount;
+            sink.reportLoss(newLossCount
+                    + " datagrams were lost to a full receive buffer; use TCP, or raise net.core.rmem_max");
+        }
     }
 
     @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
@@ -15,9 +14,12 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.junit.jupiter.api.Test;
 
 class SegmentCutterTest {
+    private final Continuity continuity = new Continuity(
+            IngestOptions.Mode.FILES, new ContinuityOptions(null, null, Timestamps.END, false, false), null);
     private final SegmentCutter cutter = new SegmentCutter(
             new TableDefinition(
                     "t",
@@ -27,6 +29,8 @@ class SegmentCutterTest {
                     1,
                     -1,
                     Map.of()),
+            continuity,
+            false,
             false);
 
     @Test
@@ -54,16 +58,37 @@ class SegmentCutterTest {
         presentSpans.add(Timestamps.BEGINNING, committedFrontier);
         cutter.addStream(
                 new StreamDescription(name, "", region, 0),
-                new ResumePoint(committedFrontier, presentSpans, new SpanSet(), new SpanSet(), committedFrontier));
+                new ResumePoint(
+                        committedFrontier,
+                        presentSpans,
+                        new SpanSet(),
+                        StreamHistory.EMPTY,
+                        committedFrontier,
+                        Timestamps.BEGINNING,
+                        new StreamStatus(
+                                "t",
+                                name,
+                                "",
+                                region,
+                                "active",
+                                committedFrontier,
+                                committedFrontier,
+                                List.of(),
+                                List.of(),
+                                0,
+                                false,
+                                0,
+                                0,
+                                0,
+                                committedFrontier,
+                                Timestamps.BEGINNING)));
     }
 
     private List<String> cutRows(long to, long[] times, int... streams) {
         Batch rows = new Batch(
                 times.length, times, new Column[] {new Column.Longs(times, null), new Column.Ints(streams, null)});
-        for (int row = 0; row < times.length; row++) {
-            Objects.requireNonNull(cutter.findCursor(rows, row)).announceRow(times[row]);
-        }
-        return cutter.cutSegments(rows, to).stream()
+        cutter.findRepetitions(rows);
+        return cutter.cutStep(rows, to).segments().stream()
                 .map(segment -> segment.streams() + " " + segment.from() + "-" + segment.to() + " "
                         + Arrays.toString(segment.rows().times()) + (segment.endsResend() ? " ends resend" : ""))
                 .toList();

@@ -10,7 +10,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -236,21 +235,6 @@ class InputReaderTest {
         assertThat(readRows(TABLE, Map.of(), "// One night\n" + object)).hasSize(1);
         assertThatThrownBy(() -> readRows(TABLE, Map.of(), object.substring(9) + object))
                 .hasMessageContaining("line 1");
-    }
-
-    @Test
-    void aGrowingFileYieldsEachCompleteLineAndFailsWhenTruncated() throws Exception {
-        Path file = Files.writeString(directory.resolve("input.txt"), HEADER + "2027-01-02,a b,1.5\n2027-01-01,,-");
-        try (InputReader reader = openReader(TABLE, Map.of(), Input.fromGrowingFile(file))) {
-            assertThat(formatRows(TABLE, reader.pollChunk(Long.MAX_VALUE).getRows()))
-                    .containsExactly(EXPECTED_ROWS.getFirst());
-            Files.writeString(file, "2\n", StandardOpenOption.APPEND);
-            assertThat(formatRows(TABLE, reader.pollChunk(Long.MAX_VALUE).getRows()))
-                    .containsExactly(EXPECTED_ROWS.getLast());
-            Files.writeString(file, "");
-            assertThatThrownBy(() -> reader.pollChunk(Long.MAX_VALUE))
-                    .hasMessageContaining("was truncated or replaced");
-        }
     }
 
     private List<String> readRows(TableDefinition table, Map<String, String> options, String text) throws Exception {

@@ -1,12 +1,9 @@
 package org.australis.connectors.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.ByteArrayInputStream;
-import java.io.FileInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +23,8 @@ import org.australis.sql.statement.StatementParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the records of a followed file, a pipe and datagrams end. */
 @Timeout(30)
@@ -40,20 +38,11 @@ class UnboundedInputTest {
     Path directory;
 
     @Test
-    void aFollowedFileThatIsRewrittenToALargerSizeFails() throws IOException {
-        Path file = Files.writeString(directory.resolve("input.csv"), "1\n");
-        try (InputStream stream = new GrowingFileStream(file, new FileInputStream(file.toFile()))) {
-            assertThat(readText(stream)).isEqualTo("1\n");
-            Files.writeString(file, "2\n3\n");
-            assertThatThrownBy(() -> readText(stream)).hasMessageContaining("was truncated or replaced");
-        }
-    }
-
-    @Test
     void anOpenQuoteEndsWithItsDatagram() throws InterruptedException {
-        Input input = Input.fromStandardInput(createStream("ts,n\n", "2027-01-01,\"10\n", "2027-01-01,20\n"))
-                .withFraming(Input.Framing.DATAGRAMS);
-        assertThat(readValues(input)).containsExactly("rejected line 2", "2");
+        Input input = Input.fromStandardInput(createStream(
+                        "ts,n\n", "2027-01-01,\"10\n" + Input.WRITER_END, "2027-01-01,20\n2027-01-01,\"30\n"))
+                .withFraming(Input.Framing.SOCKET);
+        assertThat(readValues(input)).containsExactly("rejected line 2", "2", "rejected line 4");
     }
 
     @Test
@@ -70,11 +59,10 @@ class UnboundedInputTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N721", withExceptions = AssertionError.class)
     void aLogLineAndAMarkerMayPrecedeTheFirstObjectOfAConnection() {
         Input input = Input.fromStandardInput(
                         createStream("[WARN] x\n#end 2027-01-01T00:00:00Z\n", "{\"ts\":\"2027-01-02\",\"n\":20}\n"))
-                .withFraming(Input.Framing.PIPE);
+                .withFraming(Input.Framing.SOCKET);
         assertThat(assertDoesNotThrow(() -> readValues(input, Map.of("marker", "#end"))))
                 .containsExactly("rejected line 1", "2");
     }
@@ -83,8 +71,46 @@ class UnboundedInputTest {
     void aLogLineMayPrecedeTheFirstObjectOfAConnection() throws InterruptedException {
         Input input = Input.fromStandardInput(
                         createStream("[WARN] x\n", "{\"ts\":\"2027-01-02\",\"n\":20}\n#end 2027-01-03T00:00:00Z\n"))
-                .withFraming(Input.Framing.PIPE);
+                .withFraming(Input.Framing.SOCKET);
         assertThat(readValues(input, Map.of("marker", "#end"))).containsExactly("rejected line 1", "2");
+    }
+
+    @Test
+    void aLogLineMayPrecedeAnIndentedObjectOfAConnection() throws InterruptedException {
+        Input input = Input.fromStandardInput(createStream(
+                        "[WARN] x\n{\n\"ts\":\"2027-01-02\",\"n\":10\n}\n", "{\"ts\":\"2027-01-02\",\"n\":20}\n"))
+                .withFraming(Input.Framing.SOCKET);
+        assertThat(readValues(input)).containsExactly("rejected line 1", "1", "2");
+    }
+
+    /** Each read returns one line, so each record ends a chunk. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "title\r\nts,n\r\n2027-01-01,10\r\n2027-01-01,x\r\nn;ts\r\n20;2027-01-01\r\n\"30\r\n\";2027-01-01\r\ny;2027-01-01\r\n",
+                "# ts n\nEND\n2027-01-01 10\nEND\n2027-01-01 \"x\n2027-01-01 20\nEND\n2027-01-01 y\n",
+                "{\n\"ts\":\"2027-01-02\",\"n\":10\n}\n{\n\"ts\":\"2027-01-02\",\"n\":20\n}\nx\n{\"ts\":\"2027-01-02\",\"n\":30}\n"
+            })
+    void aReaderThatContinuesAtAnyPositionYieldsTheRemainingRecords(String text) throws InterruptedException {
+        List<RowChunk> chunks = readChunks(createInputFrom(text, TextPosition.START), Map.of("marker", "END"));
+        assertThat(chunks).hasSizeGreaterThan(3);
+        for (int index = 0; index < chunks.size(); index++) {
+            assertThat(readValues(createInputFrom(text, chunks.get(index).getEndPosition()), Map.of("marker", "END")))
+                    .as("after chunk %d", index)
+                    .isEqualTo(listValues(chunks.subList(index + 1, chunks.size())));
+        }
+    }
+
+    private static Input createInputFrom(String text, TextPosition start) {
+        return new Input(
+                "input",
+                "-",
+                (input, context) -> context.readText(
+                        input,
+                        createStream(text.substring((int) start.offset()).split("(?<=\n)", -1)),
+                        start,
+                        end -> end),
+                Input.Framing.PIPE);
     }
 
     private static List<String> readValues(Input input) throws InterruptedException {
@@ -92,20 +118,32 @@ class UnboundedInputTest {
     }
 
     private static List<String> readValues(Input input, Map<String, String> options) throws InterruptedException {
+        return listValues(readChunks(input, options));
+    }
+
+    private static List<String> listValues(List<RowChunk> chunks) {
         List<String> values = new ArrayList<>();
+        for (RowChunk chunk : chunks) {
+            chunk.getRejections().forEach(rejection -> values.add("rejected line " + rejection.line()));
+            for (int row = 0; row < chunk.getRows().rowCount(); row++) {
+                values.add(String.valueOf(chunk.getRows().getInts(1)[row]));
+            }
+        }
+        return values;
+    }
+
+    private static List<RowChunk> readChunks(Input input, Map<String, String> options) throws InterruptedException {
+        List<RowChunk> chunks = new ArrayList<>();
         try (InputReader reader = new InputReader(
                 TABLE,
                 InputLayout.fromOptions(TABLE, options),
                 List.of(input),
                 _ -> StreamAssigner.createEmpty(TABLE))) {
             for (RowChunk chunk; (chunk = reader.pollChunk(Long.MAX_VALUE)) != null; ) {
-                chunk.getRejections().forEach(rejection -> values.add("rejected line " + rejection.line()));
-                for (int row = 0; row < chunk.getRows().rowCount(); row++) {
-                    values.add(String.valueOf(chunk.getRows().getInts(1)[row]));
-                }
+                chunks.add(chunk);
             }
         }
-        return values;
+        return chunks;
     }
 
     /** Each read returns one of {@code parts}. */
@@ -113,10 +151,5 @@ class UnboundedInputTest {
         return new SequenceInputStream(Collections.enumeration(Arrays.stream(parts)
                 .map(part -> new ByteArrayInputStream(part.getBytes(StandardCharsets.UTF_8)))
                 .toList()));
-    }
-
-    private static String readText(InputStream stream) throws IOException {
-        byte[] buffer = new byte[100];
-        return new String(buffer, 0, stream.read(buffer, 0, buffer.length), StandardCharsets.UTF_8);
     }
 }

@@ -80,7 +80,8 @@ class PartitionReaderTest {
             Set<Long> lateOffsets) {
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
         PartitionCursor cursor = new PartitionCursor(
-                new BoundaryOptions(Duration.ofSeconds(10), null, 1).createFilter(TABLE, LAYOUT, chunk -> chunk),
+                new BoundaryOptions(Duration.ofSeconds(10).toNanos(), null, 1)
+                        .createFilter(TABLE, LAYOUT, chunk -> chunk),
                 start);
         PartitionReader reader = new PartitionReader(
                 cursor,

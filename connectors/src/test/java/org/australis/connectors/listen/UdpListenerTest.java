@@ -7,15 +7,8 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.Map;
-import org.australis.connectors.input.InputLayout;
-import org.australis.connectors.input.InputReader;
-import org.australis.connectors.input.RowChunk;
-import org.australis.connectors.input.StreamAssigner;
-import org.australis.core.schema.TableDefinition;
-import org.australis.sql.statement.Statement;
-import org.australis.sql.statement.StatementParser;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -27,35 +20,54 @@ class UdpListenerTest {
     @Timeout(60)
     @EnabledOnOs(OS.LINUX)
     void lostDatagramsAreReported() throws Exception {
-        TableDefinition table = ((Statement.CreateTable) StatementParser.parseScript("CREATE TABLE t (ts TIMESTAMP(3))")
-                        .getFirst())
-                .definition();
+
         byte[] line = ("{\"ts\": \"2027-01-01\"}" + " ".repeat(60_000)).getBytes(StandardCharsets.UTF_8);
         try (SocketListener listener =
-                        SocketListener.bindAddress(ListenAddress.parseAddress("udp://0"), null, 1, _ -> {});
+                        SocketListener.bindAddress(ListenAddress.parseAddress("udp://0"), null, _ -> {});
                 DatagramSocket sender = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
             sender.connect(
                     InetAddress.getLoopbackAddress(),
                     URI.create(listener.getUrl()).getPort());
-            int missingCount = 1600;
-            for (int index = 0; index < missingCount; index++) {
+            int sentCount = 1600;
+            for (int index = 0; index < sentCount; index++) {
                 sender.send(new DatagramPacket(line, line.length));
             }
-            try (InputReader reader = new InputReader(
-                    table,
-                    InputLayout.fromOptions(table, Map.of()),
-                    List.of(listener.toInput()),
-                    _ -> StreamAssigner.createEmpty(table))) {
-                int lostCount = 0;
-                while (missingCount > lostCount) {
-                    RowChunk chunk = reader.pollChunk(Long.MAX_VALUE);
-                    missingCount -= chunk.getRows().rowCount();
-                    lostCount += chunk.getRejections().stream()
-                            .mapToInt(loss -> Integer.parseInt(loss.cause().replaceFirst(" datagrams were lost.*", "")))
-                            .sum();
-                }
-                assertThat(lostCount).isPositive().isEqualTo(missingCount);
+            CountingSink sink = new CountingSink();
+            Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+                listener.receiveBytes(sink);
+                return true;
+            }));
+            while (sink.byteCount.get() / (line.length + 1) + sink.lostCount.get() < sentCount) {
+                Thread.sleep(10);
             }
+            assertThat(sink.lostCount.get())
+                    .isPositive()
+                    .isEqualTo(sentCount - sink.byteCount.get() / (line.length + 1));
+        }
+    }
+
+    private static final class CountingSink implements ByteSink {
+        final AtomicLong byteCount = new AtomicLong();
+        final AtomicLong lostCount = new AtomicLong();
+
+        @Override
+        public long openConnection() {
+            throw new AssertionError("UDP has no connections");
+        }
+
+        @Override
+        public void appendBytes(long connection, byte[] bytes, int length) {
+            byteCount.addAndGet(length);
+        }
+
+        @Override
+        public void endConnection(long connection) {
+            throw new AssertionError("UDP has no connections");
+        }
+
+        @Override
+        public void reportLoss(String cause) {
+            lostCount.addAndGet(Long.parseLong(cause.replaceFirst(" datagrams were lost.*", "")));
         }
     }
 }

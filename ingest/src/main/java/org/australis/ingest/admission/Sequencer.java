@@ -91,6 +91,10 @@ public final class Sequencer {
     /** Compares the parts of a segment that the log has. The outcomes are those of {@link #admit}. */
     @Nullable
     AustralisException compareOverlaps(SegmentRows source) {
+        if (source.segment().abandoned()) {
+            // It gives up only the parts that the log lacks.
+            return null;
+        }
         AustralisException trimmedOutcome = null;
         for (StreamSpan overlap : listOverlaps(source.segment())) {
             AustralisException refusal = compareOverlap(source, overlap);

@@ -1,4 +1,4 @@
-package org.australis.connectors.ingest;
+package org.australis.connectors.input;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.australis.runtime.Directories;
 
 /** Text files that several processes append to. The methods exclude each other, since closing a file releases its POSIX lock. */
-final class LineFiles {
+public final class LineFiles {
     private LineFiles() {}
 
     /**
@@ -25,7 +25,7 @@ final class LineFiles {
      * append, which the kernel does not interleave, so the lock is shared and a paused writer blocks no other. It waits
      * only for a program that has locked the file exclusively.
      */
-    static synchronized void appendLines(Path path, List<String> lines) throws IOException {
+    public static synchronized void appendLines(Path path, List<String> lines) throws IOException {
         if (lines.isEmpty()) {
             return;
         }
@@ -62,7 +62,7 @@ final class LineFiles {
     }
 
     /** An absent file has no lines. */
-    static synchronized void visitLines(Path path, Consumer<String> visitor) throws IOException {
+    public static synchronized void visitLines(Path path, Consumer<String> visitor) throws IOException {
         if (Files.exists(path)) {
             // Unlike Files.lines, this reader accepts a character that a crash has cut.
             try (BufferedReader reader =

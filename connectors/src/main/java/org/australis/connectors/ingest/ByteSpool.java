@@ -1,0 +1,358 @@
+package org.australis.connectors.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.australis.connectors.input.RowChunk;
+import org.australis.connectors.listen.ByteSink;
+import org.australis.runtime.Directories;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unparsed bytes of a pipe or of each connection of a socket, in files {@code CONNECTION-OFFSET.raw}. They survive a kill at
+ * once, and a power loss after {@link #SYNC_INTERVAL}. Each connection has one writing and one reading thread.
+ */
+final class ByteSpool implements ByteSink {
+    private static final long MAX_FILE_BYTES = 8 << 20;
+    private static final long MAX_UNREAD_BYTES = 256 << 20;
+    private static final Duration SYNC_INTERVAL = Duration.ofMillis(100);
+    private static final Pattern FILE_NAME = Pattern.compile("(\\d+)-(\\d+)\\.raw");
+
+    /** Writes to an existing file, and returns the number of bytes written. */
+    interface FileWrite {
+        int writeBytes(Path file, long offset) throws IOException;
+    }
+
+    private static final class Connection {
+        final NavigableSet<Long> fileOffsets = new TreeSet<>();
+        long size;
+        long readOffset;
+        boolean hasEnded;
+    }
+
+    private final Path directory;
+    private final Consumer<String> messages;
+    private final NavigableMap<Long, Connection> connections = new TreeMap<>();
+    private final Set<Path> unsyncedFiles = new LinkedHashSet<>();
+    private final List<String> lossCauses = new ArrayList<>();
+    private final Object syncLock = new Object();
+    private long connectionCount;
+    private long unreadByteCount;
+    private int activeWriteCount;
+    private boolean isStopped;
+    private @Nullable IOException failure;
+
+    /** Opens the files that {@code directory} has. */
+    ByteSpool(Path directory, Consumer<String> messages) throws IOException {
+        this.directory = directory;
+        this.messages = messages;
+        connections.put(RowChunk.NO_CONNECTION, new Connection());
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+                if (name.matches()) {
+                    connections
+                            .computeIfAbsent(Long.parseLong(name.group(1)), _ -> new Connection())
+                            .fileOffsets
+                            .add(Long.parseLong(name.group(2)));
+                }
+            }
+        }
+        for (Map.Entry<Long, Connection> entry : connections.entrySet()) {
+            Connection connection = entry.getValue();
+            if (!connection.fileOffsets.isEmpty()) {
+                connection.size = connection.fileOffsets.last()
+                        + Files.size(getPath(entry.getKey(), connection.fileOffsets.last()));
+                unreadByteCount += connection.size;
+            }
+        }
+    }
+
+    /** Syncs the files periodically, until {@link #stopWriting}. */
+    void startSyncing() {
+        Thread.ofPlatform().daemon().name("input-sync").start(() -> {
+            try {
+                while (!isStopped()) {
+                    LockSupport.parkNanos(SYNC_INTERVAL.toNanos());
+                    syncFiles();
+                }
+            } catch (IOException exception) {
+                failReaders(exception);
+            }
+        });
+    }
+
+    @Override
+    public synchronized long openConnection() throws IOException {
+        waitUntil(() -> unreadByteCount < MAX_UNREAD_BYTES);
+        requireNotStopped();
+        connections.put(++connectionCount, new Connection());
+        notifyAll();
+        return connectionCount;
+    }
+
+    @Override
+    public void appendBytes(long number, byte[] bytes, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
+        while (buffer.hasRemaining()) {
+            appendBytes(number, (file, offset) -> {
+                try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                    return channel.write(buffer, offset);
+                }
+            });
+        }
+    }
+
+    /** Runs {@code write} at the end of a connection, and repeats it while it fails, as on a full disk. */
+    void appendBytes(long number, FileWrite write) throws IOException {
+        Connection connection;
+        long fileOffset;
+        synchronized (this) {
+            connection = Objects.requireNonNull(connections.get(number));
+            // The connections that wait for their turn must not block one that is being read.
+            waitUntil(() -> unreadByteCount < MAX_UNREAD_BYTES || connection.readOffset >= connection.size);
+            requireNotStopped();
+            activeWriteCount++;
+            fileOffset = Objects.requireNonNullElse(
+                    connection.fileOffsets.higher(connection.size - MAX_FILE_BYTES), connection.size);
+        }
+        Path file = getPath(number, fileOffset);
+        int byteCount = 0;
+        try {
+            byteCount = retryWrite(write, file, connection.size - fileOffset);
+        } finally {
+            synchronized (this) {
+                activeWriteCount--;
+                connection.fileOffsets.add(fileOffset);
+                connection.size += byteCount;
+                unreadByteCount += byteCount;
+                unsyncedFiles.add(file);
+                notifyAll();
+            }
+        }
+    }
+
+    @Override
+    public synchronized void endConnection(long number) {
+        Optional.ofNullable(connections.get(number)).ifPresent(connection -> connection.hasEnded = true);
+        notifyAll();
+    }
+
+    @Override
+    public synchronized void reportLoss(String cause) {
+        lossCauses.add(cause);
+    }
+
+    synchronized List<String> takeLossCauses() {
+        List<String> causes = List.copyOf(lossCauses);
+        lossCauses.clear();
+        return causes;
+    }
+
+    /** Makes each reader fail once it has read all bytes. */
+    synchronized void failReaders(IOException exception) {
+        failure = isStopped ? failure : exception;
+        isStopped = true;
+        notifyAll();
+    }
+
+    /** Ends every connection. When it returns, all bytes are durable and no more are written. */
+    void stopWriting() throws IOException {
+        synchronized (this) {
+            isStopped = true;
+            notifyAll();
+            while (activeWriteCount > 0) {
+                waitForChange();
+            }
+        }
+        syncFiles();
+    }
+
+    synchronized boolean isStopped() {
+        return isStopped;
+    }
+
+    /** Once writing has stopped, the producer may have bytes that never arrive. */
+    synchronized boolean mayHaveUnreadBytes() {
+        return unreadByteCount > 0 || activeWriteCount > 0 || isStopped;
+    }
+
+    /** Returns the numbers of the connections that have bytes after {@code state}. */
+    synchronized List<Long> listUnreadConnections(ReadState state) {
+        return connections.entrySet().stream()
+                .filter(entry -> !state.hasEnded(entry.getKey())
+                        && entry.getValue().size
+                                > state.getPosition(entry.getKey()).offset())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Waits for the first connection after {@code number}, and returns its number, or -1 if there will be none. */
+    synchronized long waitForConnectionAfter(long number) throws IOException {
+        waitUntil(() -> connections.lastKey() > number);
+        if (connections.lastKey() <= number && failure != null) {
+            throw failure;
+        }
+        return Objects.requireNonNullElse(connections.higherKey(number), -1L);
+    }
+
+    /** Returns the bytes of a connection from {@code startOffset} on. A read waits for more until the connection ends. */
+    synchronized InputStream openStream(long number, long startOffset) {
+        Connection connection = Objects.requireNonNull(connections.get(number));
+        setReadOffset(connection, Math.min(startOffset, connection.size));
+        return new InputStream() {
+            @Override
+            public int available() {
+                synchronized (ByteSpool.this) {
+                    return Math.clamp(connection.size - connection.readOffset, 0, Integer.MAX_VALUE);
+                }
+            }
+
+            @Override
+            public int read() {
+                throw new UnsupportedOperationException("the spool is read in blocks");
+            }
+
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                return length == 0 ? 0 : readBytes(number, connection, ByteBuffer.wrap(buffer, offset, length));
+            }
+        };
+    }
+
+    /** Deletes the files before {@code state}. The last file of an open connection stays, since it gives the size. */
+    void releaseBytes(ReadState state) {
+        List<Path> files = new ArrayList<>();
+        synchronized (this) {
+            connections.headMap(state.connectionCount(), true).forEach((number, connection) -> {
+                Long firstNeededOffset =
+                        connection.fileOffsets.floor(state.getPosition(number).offset());
+                Set<Long> offsets = connection.fileOffsets.headSet(
+                        state.hasEnded(number) ? Long.MAX_VALUE : Objects.requireNonNullElse(firstNeededOffset, 0L));
+                offsets.forEach(offset -> files.add(getPath(number, offset)));
+                offsets.clear();
+            });
+            connections.headMap(state.connectionCount(), true).keySet().removeIf(state::hasEnded);
+            files.forEach(unsyncedFiles::remove);
+        }
+        files.forEach(Directories::deleteRecursively);
+    }
+
+    private int readBytes(long number, Connection connection, ByteBuffer target) throws IOException {
+        long fileOffset;
+        synchronized (this) {
+            waitUntil(() -> connection.readOffset < connection.size || connection.hasEnded);
+            if (connection.readOffset == connection.size && failure != null) {
+                throw failure;
+            } else if (connection.readOffset == connection.size) {
+                return -1;
+            }
+            fileOffset = Objects.requireNonNullElse(connection.fileOffsets.floor(connection.readOffset), 0L);
+            target.limit((int) Math.min(target.limit(), target.position() + connection.size - connection.readOffset));
+        }
+        try (FileChannel channel = FileChannel.open(getPath(number, fileOffset))) {
+            // After a power loss, a file can end before its successor begins. The connection then ends there.
+            int count = channel.read(target, connection.readOffset - fileOffset);
+            setReadOffset(connection, connection.readOffset + Math.max(count, 0));
+            return count;
+        }
+    }
+
+    private synchronized void setReadOffset(Connection connection, long offset) {
+        if (unreadByteCount >= MAX_UNREAD_BYTES) {
+            notifyAll();
+        }
+        unreadByteCount -= offset - connection.readOffset;
+        connection.readOffset = offset;
+    }
+
+    private int retryWrite(FileWrite write, Path file, long offset) throws IOException {
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+            try {
+                if (offset == 0) {
+                    Files.write(file, new byte[0]);
+                }
+                return write.writeBytes(file, offset);
+            } catch (IOException exception) {
+                if (isStopped()) {
+                    throw exception;
+                } else if (isFirstAttempt) {
+                    messages.accept("cannot write " + file + " (" + exception + "); retrying");
+                }
+                LockSupport.parkNanos(IngestTarget.RETRY_DELAY.toNanos());
+            }
+        }
+    }
+
+    private void syncFiles() throws IOException {
+        synchronized (syncLock) {
+            List<Path> files;
+            synchronized (this) {
+                files = List.copyOf(unsyncedFiles);
+                unsyncedFiles.clear();
+            }
+            for (Path file : files) {
+                try {
+                    StateFiles.syncPath(file);
+                } catch (NoSuchFileException _) {
+                    // It has been released.
+                }
+            }
+            if (!files.isEmpty()) {
+                StateFiles.syncPath(directory);
+            }
+        }
+    }
+
+    /** Also returns once writing has stopped. */
+    private void waitUntil(BooleanSupplier condition) throws InterruptedIOException {
+        while (!isStopped && !condition.getAsBoolean()) {
+            waitForChange();
+        }
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // Each caller has the loop.
+    private void waitForChange() throws InterruptedIOException {
+        try {
+            wait();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while reading " + directory);
+        }
+    }
+
+    private void requireNotStopped() throws ClosedChannelException {
+        if (isStopped) {
+            throw new ClosedChannelException();
+        }
+    }
+
+    private Path getPath(long number, long fileOffset) {
+        return directory.resolve(number + "-" + fileOffset + ".raw");
+    }
+}

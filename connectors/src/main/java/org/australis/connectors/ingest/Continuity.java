@@ -1,0 +1,150 @@
+package org.australis.connectors.ingest;
+
+import java.util.Objects;
+import org.australis.connectors.ingest.ContinuityOptions.Overlap;
+import org.australis.connectors.ingest.IngestOptions.Mode;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from which time an input has every row of a span that a stream lacks. Nothing before that time is sent, so no span is
+ * declared complete without a proof or the user's word.
+ */
+final class Continuity {
+    private final Mode mode;
+    private final ContinuityOptions options;
+
+    /** Earlier runs of this input have consumed rows before this time, so this run has only a part of them. */
+    private final long resumedRowsEnd;
+
+    private @Nullable String inputId;
+    private @Nullable Overlap overlap;
+    private boolean followsGap;
+    private boolean declaresGapsEmpty;
+    private boolean mayFeedRepeat = true;
+    private long earliestRowTime;
+    private long completeFrom = Timestamps.END;
+    private long startBoundary = Timestamps.END;
+    private long inputEnd = Timestamps.END;
+
+    Continuity(Mode mode, ContinuityOptions options, @Nullable InputCursor cursor) {
+        this.mode = mode;
+        this.options = options;
+        DisorderFilter.State times =
+                cursor == null ? DisorderFilter.State.INITIAL : cursor.state().times();
+        earliestRowTime = times.earliestTime();
+        resumedRowsEnd = Timestamps.add(times.latestTime(), 1);
+        inputId = cursor != null
+                ? cursor.inputId()
+                : mode == Mode.REDIRECTED_FILE ? RunDirectory.createUniqueName() : null;
+        followsGap = cursor != null && cursor.followsGap();
+        overlap = cursor != null && cursor.overlap() != null ? cursor.overlap() : options.overlap();
+        declaresGapsEmpty = mode.isFinite() && options.gapPolicy() == null;
+    }
+
+    /** Call it after each read. {@code earliestHeldTime} is that of the input's earliest unsent row. */
+    void recordRead(RowFeed feed, long earliestHeldTime) {
+        earliestRowTime = Math.min(earliestRowTime, earliestHeldTime);
+        completeFrom = mode.isFinite() ? earliestRowTime : feed.getCompleteFrom();
+        startBoundary = feed.getStartBoundary();
+        mayFeedRepeat = feed.mayRepeatInput();
+        inputId = mode == Mode.TOPIC ? feed.getInputId() : inputId;
+    }
+
+    /** Declares that the input's rows and markers end at {@code time}. Input without any says only what {@code --until} or {@code --close} says. */
+    void recordEnd(long time, boolean hasFinalBoundary) {
+        if (time != Timestamps.BEGINNING) {
+            inputEnd = time;
+        } else if (hasFinalBoundary) {
+            declaresGapsEmpty = true;
+        }
+    }
+
+    /** Records that the input has a row of a present span. Unless it repeats that span, the cluster refuses it. */
+    void recordRepetition() {
+        overlap = Objects.requireNonNullElse(overlap, Overlap.REPEAT);
+    }
+
+    /** Records that the input leaves a gap after the boundary of {@code point}. Throws if the user may know that it repeats the held rows. */
+    void recordGap(ResumePoint point) {
+        if (overlap == null && !followsGap && mayRepeat() && earliestRowTime < point.heldEnd()) {
+            throw new AmbiguousOverlapException(earliestRowTime);
+        }
+        followsGap = true;
+    }
+
+    /**
+     * Returns the time from which the input has every row that a stream lacks from {@code start} on.
+     *
+     * @param start that of a hole, or the boundary of {@code point}
+     * @param followsRows whether the span before {@code start} is present or sent
+     */
+    long findCoveredFrom(ResumePoint point, long start, boolean followsRows) {
+        // After a known break, an early row may be late, or one of an incomplete block. It counts only if it is
+        // compared.
+        boolean beginsWithProducer = (!followsGap && mode != Mode.TOPIC) || options.overlap() == Overlap.REPEAT;
+        boolean isCompared = overlap == Overlap.REPEAT && !options.skipsCommittedSpans();
+        boolean followsEmptySpan = point.history().emptySpans().stream().anyMatch(span -> span.to() == start);
+        boolean beginsBefore = earliestRowTime < start && followsRows && (beginsWithProducer || isCompared);
+        if (mayRepeat() && (beginsBefore || (earliestRowTime == start && (beginsWithProducer || followsEmptySpan)))) {
+            return start;
+        }
+        // A restarted producer may begin with an old marker, so only a row or a topic's offsets reach into a hole.
+        boolean needsRow = start < point.boundary() && mode != Mode.TOPIC;
+        if (startBoundary <= start && followsRows && !needsRow) {
+            return start;
+        }
+        if (start < point.boundary()) {
+            return Math.min(options.completeFrom(), needsRow ? Math.max(completeFrom, earliestRowTime) : completeFrom);
+        }
+        if ((inputId != null && inputId.equals(point.history().inputId()))
+                || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd())) {
+            return start;
+        }
+        long provenFrom = Math.min(options.completeFrom(), Math.min(completeFrom, inputEnd));
+        boolean isDeclared = declaresGapsEmpty || options.isCompleteFromBoundary() || (point.isUnused() && !followsGap);
+        return isDeclared ? Math.min(provenFrom, point.sentEnd()) : provenFrom;
+    }
+
+    /** Returns the time before which this run has at most a part of the input's rows, and so can neither send nor compare a span. */
+    long getAvailableFrom(ResumePoint point) {
+        boolean isContinuedTopic = mode == Mode.TOPIC && overlap == Overlap.CONTINUE;
+        return Math.min(point.boundary(), isContinuedTopic ? completeFrom : resumedRowsEnd);
+    }
+
+    /** Returns whether a row before the boundary of {@code point} is late. Otherwise it repeats or fills a span. {@code firstRowTime} is in input order. */
+    boolean isLate(ResumePoint point, long time, long firstRowTime) {
+        boolean isRepeated = mode.isFinite()
+                || mode == Mode.TOPIC
+                || overlap == Overlap.REPEAT
+                || (mayRepeat() && firstRowTime < point.boundary());
+        return time < point.boundary() && !isRepeated && time < options.completeFrom();
+    }
+
+    /** Returns whether input that begins after the boundary of a stream declares the span between them empty, without a proof. */
+    boolean declaresGapsEmpty() {
+        return declaresGapsEmpty;
+    }
+
+    long getEarliestRowTime() {
+        return earliestRowTime;
+    }
+
+    @Nullable
+    String getInputId() {
+        return inputId;
+    }
+
+    @Nullable
+    Overlap getOverlap() {
+        return overlap;
+    }
+
+    boolean followsGap() {
+        return followsGap;
+    }
+
+    private boolean mayRepeat() {
+        return mayFeedRepeat && (overlap == null ? !mode.joinsProducer() : overlap == Overlap.REPEAT);
+    }
+}

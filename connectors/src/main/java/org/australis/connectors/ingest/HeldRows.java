@@ -1,0 +1,163 @@
+package org.australis.connectors.ingest;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.connectors.ingest.ContinuityOptions.Overlap;
+import org.australis.connectors.input.RowSorter;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that wait for a boundary: those of this run's input, and those that earlier inputs have left in their spools. */
+final class HeldRows {
+    /**
+     * The rows of one input.
+     *
+     * @param overlap how they relate to those of the earlier inputs, or null if that is unknown
+     * @param isReplaceable whether a later input that repeats this one replaces them
+     */
+    private record Layer(RowSorter sorter, @Nullable Overlap overlap, boolean isReplaceable, boolean hasMarkers) {}
+
+    /** The rows of this run's input, including those of its earlier runs. */
+    final RowSorter ownRows = new RowSorter(RowSorter.MAX_BYTES);
+
+    /** By input id, and so oldest first. The spools of earlier releases have no row in common, and share the empty id. */
+    private final NavigableMap<String, Layer> earlierLayers = new TreeMap<>();
+
+    private final Continuity continuity;
+    private final Consumer<Batch> replacedRows;
+
+    /** {@code replacedRows} durably stores the rows of a failed input that its correction lacks. */
+    HeldRows(Continuity continuity, Consumer<Batch> replacedRows) {
+        this.continuity = continuity;
+        this.replacedRows = replacedRows;
+    }
+
+    /** Adds rows of the spool of an ended run. Call it for the older spools first. */
+    void addRecoveredRows(RunDirectory.InputState input, @Nullable Overlap overlap, Batch rows) {
+        String inputId = Objects.requireNonNullElse(input.inputId(), "");
+        if (inputId.equals(continuity.getInputId())) {
+            ownRows.addRows(rows);
+            return;
+        }
+        Layer earlier = earlierLayers.get(inputId);
+        RowSorter sorter = earlier == null ? new RowSorter(RowSorter.MAX_BYTES) : earlier.sorter();
+        sorter.addRows(rows);
+        if (sorter.getAddedRowCount() > 0) {
+            earlierLayers.put(
+                    inputId,
+                    new Layer(
+                            sorter,
+                            overlap,
+                            input.validity() == RunDirectory.Validity.REPLACEABLE,
+                            input.hasMarkers()));
+        }
+    }
+
+    /** Returns the time of the earliest remaining row, or END. */
+    long getNextTime() {
+        return earlierLayers.values().stream()
+                .mapToLong(layer -> layer.sorter().getNextTime())
+                .reduce(ownRows.getNextTime(), Math::min);
+    }
+
+    /** Returns the nanosecond after the latest remaining row of the earlier inputs, or BEGINNING. */
+    long getRecoveredRowsEnd() {
+        return earlierLayers.values().stream()
+                .mapToLong(layer -> layer.sorter().getRowsEnd())
+                .reduce(Timestamps.BEGINNING, Math::max);
+    }
+
+    /** Returns whether rows of an earlier input wait for the marker of their block. */
+    boolean hasIncompleteBlock() {
+        return earlierLayers.values().stream().anyMatch(Layer::hasMarkers);
+    }
+
+    /**
+     * Removes and merges the rows before {@code limit}, or before an earlier time if those of one input exceed about {@code targetBytes}.
+     * {@code ownRowsListener} gets those of this run's input first.
+     */
+    RowSorter.Release releaseRows(long limit, long targetBytes, Consumer<Batch> ownRowsListener) {
+        List<RowSorter> sorters = Stream.concat(earlierLayers.values().stream().map(Layer::sorter), Stream.of(ownRows))
+                .toList();
+        List<RowSorter.Release> releases = sorters.stream()
+                .map(sorter -> sorter.releaseRows(limit, targetBytes))
+                .toList();
+        long to = releases.stream().mapToLong(RowSorter.Release::to).min().orElseThrow();
+        List<Batch> batches = new ArrayList<>();
+        for (RowSorter.Release release : releases) {
+            if (release.to() > to) {
+                sorters.get(batches.size()).addRows(release.rows().slice(to, Timestamps.END));
+            }
+            batches.add(release.to() > to ? release.rows().slice(Timestamps.BEGINNING, to) : release.rows());
+        }
+        ownRowsListener.accept(batches.getLast());
+        Batch rows = earlierLayers.isEmpty() ? batches.getLast() : mergeLayers(batches);
+        earlierLayers.values().removeIf(layer -> layer.sorter().getNextTime() == Timestamps.END);
+        return new RowSorter.Release(rows, to);
+    }
+
+    /** Call it when the input has ended and has extended its streams. If it is a correction, the failed input has no later row either. */
+    void replaceRemainingRows() {
+        if (findOwnOverlap() == Overlap.REPEAT) {
+            earlierLayers.values().stream()
+                    .filter(Layer::isReplaceable)
+                    .forEach(layer -> replacedRows.accept(layer.sorter()
+                            .releaseRows(Timestamps.END, Long.MAX_VALUE)
+                            .rows()));
+            earlierLayers.values().removeIf(Layer::isReplaceable);
+        }
+    }
+
+    /** Equal rows have equal times, so each release is merged by itself, and a crash leaves no state to restore. */
+    private Batch mergeLayers(List<Batch> batches) {
+        List<Layer> layers = new ArrayList<>(earlierLayers.values());
+        layers.add(new Layer(ownRows, findOwnOverlap(), false, false));
+        for (int later = 1; later < layers.size(); later++) {
+            Overlap overlap = layers.get(later).overlap();
+            Long2IntOpenHashMap countsByHash = new Long2IntOpenHashMap();
+            Arrays.stream(hashRows(batches.get(later))).forEach(hash -> countsByHash.addTo(hash, 1));
+            for (int earlier = 0; earlier < later && overlap != Overlap.CONTINUE; earlier++) {
+                Batch otherRows = removeCountedRows(batches.get(earlier), countsByHash);
+                if (overlap == null
+                        && otherRows.rowCount() < batches.get(earlier).rowCount()) {
+                    throw new AmbiguousOverlapException(batches.get(later).times()[0]);
+                } else if (overlap != null && layers.get(earlier).isReplaceable()) {
+                    replacedRows.accept(otherRows);
+                    otherRows = Batch.EMPTY;
+                }
+                batches.set(earlier, otherRows);
+            }
+        }
+        return Batch.concatenate(batches);
+    }
+
+    /** Input without a row repeats nothing. */
+    private @Nullable Overlap findOwnOverlap() {
+        return continuity.getEarliestRowTime() == Timestamps.END ? Overlap.CONTINUE : continuity.getOverlap();
+    }
+
+    /** Each count cancels one row with its hash. */
+    private static Batch removeCountedRows(Batch rows, Long2IntOpenHashMap countsByHash) {
+        long[] hashes = hashRows(rows);
+        return SegmentCutter.selectRows(
+                rows,
+                IntArrayList.toList(
+                        IntStream.range(0, rows.rowCount()).filter(row -> countsByHash.addTo(hashes[row], -1) <= 0)));
+    }
+
+    private static long[] hashRows(Batch rows) {
+        return RowHash.hashKeys(
+                rows, IntStream.range(0, rows.columns().length).boxed().toList());
+    }
+}

@@ -1,0 +1,13 @@
+package org.australis.connectors.ingest;
+
+import java.util.function.Consumer;
+import org.australis.connectors.input.RejectionLog;
+
+/** What the runs of one command share. */
+record IngestContext(
+        IngestTarget target,
+        StateFiles stateFiles,
+        SpoolRegistry registry,
+        StreamLocks locks,
+        RejectionLog rejections,
+        Consumer<String> messages) {}

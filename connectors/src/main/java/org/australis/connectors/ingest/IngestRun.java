@@ -1,0 +1,368 @@
+package org.australis.connectors.ingest;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.australis.connectors.ingest.ContinuityOptions.Overlap;
+import org.australis.connectors.ingest.IngestOptions.Mode;
+import org.australis.connectors.ingest.RunDirectory.Validity;
+import org.australis.connectors.input.BadRowException;
+import org.australis.connectors.input.InputLayout;
+import org.australis.connectors.input.Rejection;
+import org.australis.connectors.input.RowSorter;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.source.Hole;
+import org.jspecify.annotations.Nullable;
+
+/** Moves the rows of one feed to the cluster. It sets a boundary at most every 50 ms, unless it is behind. */
+final class IngestRun implements AutoCloseable {
+    private static final long BOUNDARY_INTERVAL_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final long STORE_INTERVAL_NANOS = Timestamps.SECOND;
+    private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+    private static final long SEGMENT_BYTES = 512 << 10;
+
+    private final IngestContext context;
+    private final IngestOptions options;
+    private final boolean recoversCapture;
+    private final IngestProgress progress;
+    private final AcknowledgedBoundary acknowledged;
+    private final SpoolRecovery recovery;
+    private final Continuity continuity;
+    private final HeldRows heldRows;
+    private final SegmentCutter cutter;
+    private final StreamAcquirer acquirer;
+    private final RunSpool spool;
+    private final SegmentSender sender;
+
+    /** The streams of files, which are acquired once all rows are read. */
+    private final Set<StreamDescription> fileStreams = new LinkedHashSet<>();
+
+    private long sentBoundary = Timestamps.BEGINNING;
+    private int sentStreamCount;
+
+    /** No intent may pass the rows of earlier runs before they are acknowledged, since a later run would then omit them. */
+    private long recoveredRowsEnd = Timestamps.BEGINNING;
+
+    private long paceStartTime = Timestamps.BEGINNING;
+    private long paceStartNanos;
+    private long storeDeadlineNanos = System.nanoTime();
+    private boolean hasContradiction;
+
+    /** {@code cursor} is where a {@link LiveInput} begins. {@code captureRecovery} is null if the input is the capture of an ended run. */
+    IngestRun(
+            IngestContext context,
+            IngestOptions options,
+            @Nullable InputCursor cursor,
+            StreamAcquirer.@Nullable CaptureRecovery captureRecovery) {
+        this.context = context;
+        this.options = options;
+        recoversCapture = captureRecovery == null;
+        TableDefinition table = context.target().getTable();
+        RunDirectory directory =
+                options.writesSpool() ? RunDirectory.selectNew(options.spoolRoot(), table.name()) : null;
+        BoundaryFile boundaryFile = new BoundaryFile(context.stateFiles());
+        acknowledged = new AcknowledgedBoundary(boundaryFile);
+        progress = new IngestProgress(context.messages(), options.spoolRoot(), table, directory != null);
+        recovery = new SpoolRecovery(context, directory, boundaryFile, progress);
+        continuity = new Continuity(options.mode(), options.continuity(), cursor);
+        heldRows = new HeldRows(
+                continuity,
+                rows -> progress.storeRejectedRows(
+                        rows, "the input corrects that of a failed run, and lacks rows that were not sent then"));
+        cutter = new SegmentCutter(
+                table, continuity, options.continuity().skipsCommittedSpans(), options.mode() != Mode.FILES);
+        acquirer = new StreamAcquirer(
+                context, options, recovery, boundaryFile, cutter, heldRows, continuity, captureRecovery);
+        spool = new RunSpool(context, options, directory, cursor, continuity, progress, recovery::reportHole);
+        sender = new SegmentSender(options, spool.source, progress, acknowledged, continuity);
+    }
+
+    /**
+     * Returns when the feed has ended and every row is acknowledged. If another run of this command follows, it returns once
+     * the rows are in the spool, which that run recovers as after a crash. No error deletes a spooled row.
+     */
+    void sendFeed(RowFeed.Factory feeds) throws InterruptedException {
+        IngestTarget target = context.target();
+        try {
+            List<StreamDescription> streams = target.selectStreams(options.streams());
+            streams.stream().findFirst().ifPresent(cutter::setDefaultStream);
+            if (options.mode() == Mode.FILES) {
+                fileStreams.addAll(streams);
+            } else {
+                acquirer.acquireInitialStreams(streams);
+            }
+            context.rejections().loadEarlierRejections();
+            TableDefinition table = target.getTable();
+            InputLayout layout = InputLayout.fromOptions(table, options.layoutOptions());
+            try (RowFeed feed = feeds.openFeed(table, layout, target.createAssigner(streams, options), acquirer)) {
+                sendRows(feed);
+                if (recoversCapture || (options.mode() == Mode.FOLLOWED_FILE && options.writesSpool())) {
+                    leaveSpool();
+                } else {
+                    finishRun(feed);
+                }
+            }
+        } catch (RuntimeException exception) {
+            Validity validity = findValidity(exception);
+            hasContradiction = validity == Validity.INVALID;
+            spool.keepSpool(validity);
+            if (progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS)) {
+                acknowledged.removeIntents();
+            }
+            recovery.deleteFinishedSpools(spool.source, Timestamps.BEGINNING);
+            throw exception;
+        } finally {
+            acknowledged.storeBoundary();
+        }
+    }
+
+    /** Like {@link #sendFeed}, from the run's cursor on. */
+    void sendLiveInput(LiveInput input) throws InterruptedException {
+        ReadState start = getCursor().state();
+        sendFeed(ReaderFeed.createFactory(options, List.of(input.openInput(start)), input, start));
+    }
+
+    /** Throws if {@link #sendFeed} has returned although some rows are neither acknowledged nor abandoned. */
+    void requireAllAcknowledged() {
+        progress.requireAllAcknowledged();
+    }
+
+    /** Returns the cursor after the last spooled rows of a {@link LiveInput}. */
+    InputCursor getCursor() {
+        return Objects.requireNonNull(spool.getCursor());
+    }
+
+    /** Returns whether {@link #sendFeed} has failed because the input repeats a committed span with other rows. */
+    boolean hasContradiction() {
+        return hasContradiction;
+    }
+
+    @Override
+    public void close() {
+        try (progress;
+                recovery) {
+            spool.close();
+        }
+    }
+
+    private Validity findValidity(RuntimeException exception) {
+        if (!(exception instanceof AustralisException error) || error instanceof AmbiguousOverlapException) {
+            return Validity.VALID;
+        }
+        return switch (error.code()) {
+            case CONFLICT -> continuity.getOverlap() == Overlap.REPEAT ? Validity.INVALID : Validity.VALID;
+            case INVALID, LIMIT_EXCEEDED -> options.mode().joinsProducer() ? Validity.VALID : Validity.REPLACEABLE;
+            default -> Validity.VALID;
+        };
+    }
+
+    private void sendRows(RowFeed feed) throws InterruptedException {
+        long sendDeadlineNanos = System.nanoTime();
+        long heldBytesAfterSend = 0;
+        long completeTime = Timestamps.BEGINNING;
+        boolean hasEnded = false;
+        while (!hasEnded || sentBoundary < completeTime) {
+            long pacedTime = computePacedTime(completeTime);
+            long timeoutNanos = sendDeadlineNanos - System.nanoTime();
+            if (timeoutNanos <= 0 || heldRows.ownRows.getHeldBytes() - heldBytesAfterSend >= SEGMENT_BYTES) {
+                sendRowsBefore(Math.min(completeTime, pacedTime), feed);
+                recordAcknowledgements(feed);
+                sendDeadlineNanos = System.nanoTime() + BOUNDARY_INTERVAL_NANOS;
+                heldBytesAfterSend = heldRows.ownRows.getHeldBytes();
+            } else if (hasEnded || completeTime > pacedTime) {
+                TimeUnit.NANOSECONDS.sleep(timeoutNanos);
+            } else {
+                readRows(feed, timeoutNanos);
+                hasEnded = feed.hasEnded();
+                completeTime = hasEnded ? endInput(feed) : feed.getBoundary();
+                if (acquirer.getStreams().size() > sentStreamCount) {
+                    spool.listStreams(acquirer.getStreams());
+                    sentStreamCount = acquirer.getStreams().size();
+                    sentBoundary = Timestamps.BEGINNING;
+                    recoveredRowsEnd = Math.max(recoveredRowsEnd, heldRows.getRecoveredRowsEnd());
+                }
+            }
+        }
+        if (!feed.keepsIncompleteBlock() && extendsAllStreams()) {
+            heldRows.replaceRemainingRows();
+        }
+        sendRowsBefore(options.finalBoundary(), feed);
+    }
+
+    /**
+     * Bad rows are durable before the cursor passes them. It passes a fatal one only in a capture, whose producer continues: a
+     * followed file may be corrected, or read again with {@code --on-error skip}.
+     */
+    private void readRows(RowFeed feed, long timeoutNanos) throws InterruptedException {
+        List<Rejection> rejections = new ArrayList<>();
+        Batch rows = feed.pollRows(timeoutNanos, rejections::add);
+        spool.listStreams(acquirer.getStreams());
+        if (!rejections.isEmpty()) {
+            spool.syncCursor();
+            try {
+                context.rejections().addRejections(rejections, options.errorPolicy());
+            } catch (BadRowException exception) {
+                if (options.mode() == Mode.PIPE || options.mode().joinsProducer()) {
+                    spool.holdRows(rows, feed);
+                }
+                throw exception;
+            }
+        }
+        spool.holdRows(rows, feed);
+        heldRows.ownRows.addRows(rows);
+        continuity.recordRead(feed, heldRows.ownRows.getNextTime());
+        progress.addReadRows(rows.rowCount());
+        if (options.mode() == Mode.FILES) {
+            IntStream.range(0, rows.rowCount())
+                    .mapToObj(row -> cutter.readStreamValue(rows, row))
+                    .distinct()
+                    .forEach(value -> fileStreams.add(context.target().getStream(value)));
+        }
+    }
+
+    /** Returns the time before which the ended input is complete. An empty file also ends the input that an earlier run has left. */
+    private long endInput(RowFeed feed) throws InterruptedException {
+        long endTime = Math.max(feed.getBoundary(), heldRows.ownRows.getRowsEnd());
+        if (options.mode() == Mode.FILES) {
+            acquirer.acquireStreams(fileStreams, Math.max(endTime, options.finalBoundary()));
+        } else if (options.mode() != Mode.FOLLOWED_FILE) {
+            acquirer.acquireLatestStreams();
+        }
+        if (feed.keepsIncompleteBlock()) {
+            return feed.getBoundary();
+        }
+        continuity.recordEnd(endTime, options.finalBoundary() != Timestamps.BEGINNING);
+        if (!continuity.declaresGapsEmpty()) {
+            return endTime;
+        }
+        reportDeclaredSpans();
+        return endTime == Timestamps.BEGINNING && !heldRows.hasIncompleteBlock()
+                ? heldRows.getRecoveredRowsEnd()
+                : endTime;
+    }
+
+    private void reportDeclaredSpans() {
+        long inputStart =
+                Math.min(continuity.getEarliestRowTime(), options.continuity().completeFrom());
+        cutter.listCursors().stream()
+                .filter(cursor -> inputStart != Timestamps.END
+                        && !cursor.resumePoint.isUnused()
+                        && cursor.resumePoint.sentEnd() < inputStart)
+                .collect(Collectors.groupingBy(
+                        cursor -> cursor.resumePoint.sentEnd(), TreeMap::new, Collectors.toList()))
+                .forEach((from, cursors) -> context.messages()
+                        .accept("declaring that "
+                                + new Hole(cursors.getFirst().stream.name(), cursors.size(), new Span(from, inputStart))
+                                + " has no further rows; --on-gap hold would leave it open"));
+    }
+
+    private void leaveSpool() {
+        if (continuity.getOverlap() == Overlap.REPEAT) {
+            spool.source.waitForAdmissions();
+        }
+        progress.requireNoFailure();
+        spool.keepSpool(Validity.VALID);
+    }
+
+    private void finishRun(RowFeed feed) throws InterruptedException {
+        progress.waitForAcknowledgements();
+        storeDeadlineNanos = System.nanoTime();
+        recordAcknowledgements(feed);
+        feed.finishInput();
+        if (options.mode() == Mode.FOLLOWED_FILE) {
+            progress.storeGapRows(
+                    heldRows.ownRows.releaseRows(Timestamps.END, Long.MAX_VALUE).rows(), continuity.getInputId());
+        }
+        recovery.reportMissingSpans(cutter.listCursors());
+        recovery.deleteFinishedSpools(spool.source, heldRows.getNextTime());
+        spool.deleteSpool();
+        if (heldRows.getRecoveredRowsEnd() != Timestamps.BEGINNING) {
+            context.messages()
+                    .accept(
+                            "the spool keeps rows of an earlier run for the next ingest. Those of an incomplete block need further input or, if it has no more rows, --until");
+        }
+        context.messages()
+                .accept("acknowledged " + progress.getAcknowledgedRowCount() + " rows; "
+                        + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + sentStreamCount
+                        + " of the table's " + context.target().getStreamCount() + " streams"
+                        + progress.describeSkippedRows());
+    }
+
+    /** A feed releases only input whose boundary is stored. A position within an omitted span would hide the rest of that span from the next run. */
+    private void recordAcknowledgements(RowFeed feed) {
+        acknowledged.advanceBoundary();
+        if (System.nanoTime() - storeDeadlineNanos >= 0) {
+            progress.retryWrite(acknowledged::storeBoundary);
+            storeDeadlineNanos = System.nanoTime() + STORE_INTERVAL_NANOS;
+        }
+        long boundary = acknowledged.getStoredBoundary();
+        boolean isComplete = boundary >= feed.getCompleteFrom() || (feed.hasEnded() && extendsAllStreams());
+        feed.recordAcknowledgement(isComplete ? boundary : Timestamps.BEGINNING);
+    }
+
+    /**
+     * Returns the event time that the replay has reached. Its clock starts when the first row can be sent, and skips
+     * what is already committed.
+     */
+    private long computePacedTime(long completeTime) {
+        if (Double.isInfinite(options.speed())) {
+            return Timestamps.END;
+        }
+        if (paceStartTime == Timestamps.BEGINNING) {
+            if (completeTime <= heldRows.ownRows.getNextTime()) {
+                return Timestamps.END;
+            }
+            paceStartTime = Math.max(heldRows.ownRows.getNextTime(), cutter.findResumeBoundary());
+            paceStartNanos = System.nanoTime();
+        }
+        return Timestamps.add(paceStartTime, (long) ((System.nanoTime() - paceStartNanos) * options.speed()));
+    }
+
+    /** The first segment makes the streams look used, so a topic stores beforehand that it lacks no earlier row. */
+    private boolean isFirstInput() {
+        boolean knowsStreams = !options.streams().isEmpty() || context.target().getStreamCount() == sentStreamCount;
+        return knowsStreams
+                && extendsAllStreams()
+                && cutter.listCursors().stream().allMatch(cursor -> cursor.resumePoint.isUnused());
+    }
+
+    private boolean extendsAllStreams() {
+        return sentStreamCount > 0 && !sender.hasOmittedSpan() && cutter.isExtending();
+    }
+
+    private void sendRowsBefore(long boundary, RowFeed feed) {
+        progress.requireNoFailure();
+        while (sentBoundary < boundary) {
+            RowSorter.Release release = heldRows.releaseRows(boundary, SEGMENT_BYTES, cutter::findRepetitions);
+            SegmentCutter.Step step = cutter.cutStep(release.rows(), release.to());
+            spool.holdRows(Batch.EMPTY, feed);
+            spool.syncCursor();
+            sender.storeOmissions(step);
+            if (sentBoundary == Timestamps.BEGINNING && isFirstInput()) {
+                feed.recordAcknowledgement(Timestamps.MIN_ROW_TIME);
+            }
+            if (options.writesSpool() || acknowledged.getStoredBoundary() >= recoveredRowsEnd) {
+                sender.storeIntents(step, boundary, cutter.listCursors());
+            }
+            sender.sendStep(step, release.to());
+            sentBoundary = release.to();
+        }
+        if (feed instanceof ReaderFeed reader) {
+            spool.syncCursor();
+            reader.releaseBytes();
+        }
+        spool.source.releaseHeldRows(heldRows.ownRows.getNextTime());
+        recovery.deleteFinishedSpools(spool.source, heldRows.getNextTime());
+    }
+}

@@ -1,0 +1,38 @@
+package org.australis.connectors.ingest;
+
+import java.nio.charset.StandardCharsets;
+import org.australis.connectors.ingest.ContinuityOptions.Overlap;
+import org.australis.core.wire.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the next run of an input continues. A spool stores it in one record with the rows before it, so each line is parsed once.
+ *
+ * @param key the absolute path of a followed file, or the name of a {@link Capture}
+ * @param sequenceNumber orders the cursors of one key
+ * @param inputId identifies a sequence of lines that has been read without a gap
+ * @param followsGap whether lines before that sequence may be missing
+ * @param overlap how that sequence relates to the rows that earlier ones have left, or null if that is unknown
+ */
+record InputCursor(
+        String key,
+        long sequenceNumber,
+        String inputId,
+        boolean followsGap,
+        @Nullable Overlap overlap,
+        ReadState state) {
+    static InputCursor decodeCursor(String text) {
+        return Json.decode(text.getBytes(StandardCharsets.UTF_8), InputCursor.class);
+    }
+
+    /** Returns this cursor if nothing has changed. */
+    InputCursor advanceCursor(Continuity input, ReadState newState) {
+        return newState.equals(state) && input.followsGap() == followsGap && input.getOverlap() == overlap
+                ? this
+                : new InputCursor(key, sequenceNumber + 1, inputId, input.followsGap(), input.getOverlap(), newState);
+    }
+
+    String encodeCursor() {
+        return new String(Json.encode(this), StandardCharsets.UTF_8);
+    }
+}

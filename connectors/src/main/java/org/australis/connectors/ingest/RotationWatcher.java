@@ -1,0 +1,171 @@
+package org.australis.connectors.ingest;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.australis.connectors.input.GrowingFileStream;
+import org.australis.connectors.input.OpenFile;
+import org.australis.connectors.input.TextPosition;
+import org.jspecify.annotations.Nullable;
+
+/** Opens each file that gets a path, on a thread of its own, so a reader that is behind misses none. Thread-safe. */
+final class RotationWatcher implements Closeable {
+
+    private final Path path;
+
+    /** Without it, no file is known to be a direct successor. */
+    private final @Nullable CreationCounter counter;
+
+    /** The file that is being read, and those that have had the path since. */
+    private final Deque<OpenFile> files = new ArrayDeque<>();
+
+    /** The number of files that have had the path after the last of {@link #files}. */
+    private int creationCount;
+
+    private boolean isClosed;
+
+    RotationWatcher(Path path, Consumer<String> messages) throws IOException {
+        this.path = path;
+        counter = openCounter(path, messages);
+        openNewFile();
+        if (files.isEmpty()) {
+            throw new NoSuchFileException(path.toString());
+        }
+        Thread.ofPlatform().daemon().name("input-rotations").start(this::watchPath);
+    }
+
+    synchronized OpenFile getCurrentFile() {
+        return files.getFirst();
+    }
+
+    /** Makes the next file current. The caller closes the previous one. */
+    synchronized void removeCurrentFile() {
+        files.removeFirst();
+    }
+
+    /** Makes the file of {@code position} current, also if it was renamed within its directory. Returns false if it is gone or has changed. */
+    synchronized boolean trySelectFile(TextPosition position) throws IOException {
+        for (OpenFile file : List.copyOf(files)) {
+            if (hasPosition(file, position)) {
+                while (!files.getFirst().equals(file)) {
+                    files.removeFirst().channel().close();
+                }
+                return true;
+            }
+        }
+        Path directory = Objects.requireNonNull(
+                (Files.isSymbolicLink(path) ? path.toRealPath() : path.toAbsolutePath()).getParent());
+        for (String name : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
+            Path entry = directory.resolve(name);
+            OpenFile file =
+                    OpenFile.readInode(entry, LinkOption.NOFOLLOW_LINKS) == OpenFile.parseInode(position.fingerprint())
+                                    && Files.isRegularFile(entry)
+                            ? OpenFile.tryOpen(entry, false)
+                            : null;
+            if (file != null && hasPosition(file, position)) {
+                files.addFirst(file);
+                return true;
+            } else if (file != null) {
+                file.channel().close();
+            }
+        }
+        return false;
+    }
+
+    /** A writer appends to the old file until it reopens the path, so only content shows that it has left the current one. */
+    synchronized boolean hasLaterContent() {
+        try {
+            openNewFile();
+            for (OpenFile file : files) {
+                if (!file.equals(files.getFirst()) && file.channel().size() > 0) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + path, exception);
+        }
+    }
+
+    /** Returns whether a file that is not open may have had the path after the current one. */
+    synchronized boolean mayHaveMissedFile() {
+        return creationCount > 0 || files.stream().skip(1).anyMatch(file -> !file.isDirectSuccessor());
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        try (counter) {
+            for (OpenFile file : files) {
+                file.channel().close();
+            }
+        }
+    }
+
+    private synchronized void watchPath() {
+        while (!isClosed) {
+            try {
+                wait(GrowingFileStream.POLL_INTERVAL.toMillis());
+                openNewFile();
+            } catch (IOException _) {
+                // The reader gets the error from hasLaterContent, if it persists.
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    private void openNewFile() throws IOException {
+        while (!isClosed) {
+            creationCount += takeCreationCount();
+            long inode = OpenFile.readInode(path);
+            // logrotate creates a file before it sets its owner and mode.
+            if (inode < 0
+                    || (!files.isEmpty()
+                            && (inode == files.getLast().inode()
+                                    || (!Files.isReadable(path) && path.toFile().length() == 0)))) {
+                return;
+            }
+            OpenFile file = OpenFile.tryOpen(path, creationCount == 1 && !files.isEmpty());
+            // A listing waits for the lock of the directory, under which a concurrent creation queues its event.
+            String[] _ = path.toAbsolutePath().resolveSibling(".").toFile().list();
+            int newCount = takeCreationCount();
+            creationCount += newCount;
+            if (file != null && newCount == 0) {
+                files.add(file);
+                creationCount = 0;
+            } else if (file != null) {
+                file.channel().close();
+            }
+        }
+    }
+
+    private static boolean hasPosition(OpenFile file, TextPosition position) throws IOException {
+        return file.computeFingerprint(position.offset()).equals(position.fingerprint());
+    }
+
+    private int takeCreationCount() throws IOException {
+        return counter == null ? 0 : counter.takeCount();
+    }
+
+    private static @Nullable CreationCounter openCounter(Path path, Consumer<String> messages) {
+        try {
+            return Pipes.isLinux() && Files.exists(path) ? new CreationCounter(path) : null;
+        } catch (IOException exception) {
+            messages.accept(exception.getMessage() + ", so each rotation leaves a gap");
+            return null;
+        }
+    }
+}

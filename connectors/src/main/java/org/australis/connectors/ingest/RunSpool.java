@@ -1,0 +1,123 @@
+package org.australis.connectors.ingest;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.australis.client.Source;
+import org.australis.client.SourceOptions;
+import org.australis.connectors.input.InputLayout;
+import org.australis.core.batch.Batch;
+import org.australis.protocol.source.Hole;
+import org.jspecify.annotations.Nullable;
+
+/** The source of a run, and the spool directory in which it keeps its segments, its held rows and its {@link InputCursor}. */
+final class RunSpool implements AutoCloseable {
+    private static final long MAX_UNACKNOWLEDGED_BYTES = 64L << 20;
+
+    final Source source;
+    private final IngestContext context;
+    private final IngestProgress progress;
+    private final Continuity continuity;
+
+    /** Null if nothing outlives the run. */
+    private final @Nullable RunDirectory directory;
+
+    private final RunDirectory.InputState inputState;
+    private @Nullable InputCursor cursor;
+
+    private int listedStreamCount;
+
+    private boolean isCursorSynced = true;
+
+    RunSpool(
+            IngestContext context,
+            IngestOptions options,
+            @Nullable RunDirectory directory,
+            @Nullable InputCursor cursor,
+            Continuity continuity,
+            IngestProgress progress,
+            Consumer<Hole> holeListener) {
+        this.context = context;
+        this.directory = directory;
+        this.cursor = cursor;
+        this.continuity = continuity;
+        this.progress = progress;
+        IngestTarget target = context.target();
+        InputLayout layout = InputLayout.fromOptions(target.getTable(), options.layoutOptions());
+        String key = cursor == null ? null : cursor.key();
+        inputState = new RunDirectory.InputState(
+                key, continuity.getInputId(), layout.marker() != null, RunDirectory.Validity.VALID);
+        if (directory != null) {
+            context.registry().registerRoot();
+            directory.storeInputState(inputState);
+            directory.addStreams(List.of());
+        }
+        boolean hasLongBacklog = directory != null || options.mode() == IngestOptions.Mode.TOPIC;
+        long maxBytes = hasLongBacklog ? SourceOptions.DEFAULT_MAX_SPOOL_BYTES : MAX_UNACKNOWLEDGED_BYTES;
+        Path path = directory == null ? null : directory.path();
+        source = target.openSource(new SourceOptions(maxBytes, path)
+                .withPauseHandler(progress.createPauseHandler(true, directory != null))
+                .withHoleListener(holeListener));
+    }
+
+    /** Call it with all streams of the run before anything is spooled. */
+    void listStreams(List<String> streams) {
+        RunDirectory target = directory;
+        if (target != null && listedStreamCount < streams.size()) {
+            List<String> newStreams = streams.subList(listedStreamCount, streams.size());
+            progress.retryWrite(() -> context.registry().registerStreams(target, newStreams));
+            listedStreamCount = streams.size();
+        }
+    }
+
+    /** Stores {@code rows} together with the cursor after them, if either is new. */
+    void holdRows(Batch rows, RowFeed feed) {
+        InputCursor last = cursor;
+        if (last != null && feed instanceof ReaderFeed reader) {
+            cursor = last.advanceCursor(continuity, reader.getState());
+        }
+        if (!rows.isEmpty() || !Objects.equals(cursor, last)) {
+            source.holdRows(rows, cursor == null ? "" : cursor.encodeCursor());
+            isCursorSynced = false;
+        }
+    }
+
+    /** Call it before a segment or a rejection leaves the run, so that no later run parses their lines with another outcome. */
+    void syncCursor() {
+        if (!isCursorSynced && directory != null) {
+            source.sync();
+        }
+        isCursorSynced = true;
+    }
+
+    @Nullable
+    InputCursor getCursor() {
+        return cursor;
+    }
+
+    /** Leaves the spool to the next run of its streams. */
+    void keepSpool(RunDirectory.Validity validity) {
+        if (directory != null && listedStreamCount > 0) {
+            source.sync();
+            directory.storeInputState(inputState.withValidity(validity));
+        } else {
+            deleteSpool();
+        }
+    }
+
+    void deleteSpool() {
+        if (directory != null) {
+            source.sync();
+            if (cursor != null) {
+                context.registry().storeCursor(cursor);
+            }
+            context.registry().deleteSpool(directory);
+        }
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+}

@@ -1,0 +1,159 @@
+package org.australis.connectors.ingest;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.australis.client.Source;
+import org.australis.connectors.ingest.SegmentCutter.Omission;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.source.Hole;
+
+/** Sends the steps of a {@link SegmentCutter}, stores the rows that they omit, and applies {@code --on-gap}. */
+final class SegmentSender {
+    private static final long MAX_UNADMITTED_BACKLOG_BYTES = 64 << 20;
+    private static final long MIN_BACKLOG_AGE_NANOS = 60 * Timestamps.SECOND;
+
+    private final IngestOptions options;
+    private final Source source;
+    private final IngestProgress progress;
+    private final AcknowledgedBoundary acknowledged;
+    private final Continuity continuity;
+    private final boolean abandonsGaps;
+
+    /** The streams that have an intent of this run. */
+    private final Set<String> intendedStreams = new HashSet<>();
+
+    private long intendedBoundary = Timestamps.BEGINNING;
+    private long sentBoundary = Timestamps.BEGINNING;
+    private long unadmittedBacklogBytes;
+    private boolean hasOmittedSpan;
+
+    SegmentSender(
+            IngestOptions options,
+            Source source,
+            IngestProgress progress,
+            AcknowledgedBoundary acknowledged,
+            Continuity continuity) {
+        this.options = options;
+        this.source = source;
+        this.progress = progress;
+        this.acknowledged = acknowledged;
+        this.continuity = continuity;
+        abandonsGaps = options.continuity().gapPolicy() == ContinuityOptions.GapPolicy.ABANDON;
+    }
+
+    /** Returns whether a step has had a gap, or rows of a hole. */
+    boolean hasOmittedSpan() {
+        return hasOmittedSpan;
+    }
+
+    /** Makes the omitted rows and the gaps of a step durable. Call it first. */
+    void storeOmissions(SegmentCutter.Step step) {
+        step.omittedRows().forEach(this::storeOmittedRows);
+        if (!step.streamsByGap().isEmpty()) {
+            step.streamsByGap().forEach(this::applyGapPolicy);
+            progress.retryWrite(acknowledged::storeBoundary);
+        }
+    }
+
+    /**
+     * Without a spool, only the boundary file tells a later run that a span has rows, and which input continues it. Call it before
+     * {@link #sendStep}, on the way to {@code boundary}. A spool keeps its boundary but no empty span, so those are stored before the first rows.
+     */
+    void storeIntents(SegmentCutter.Step step, long boundary, Collection<StreamCursor> cursors) {
+        boolean hasEmptySpan = acknowledged.addIntents(step.segments(), findEmptyEnd());
+        boolean hasRows =
+                step.segments().stream().anyMatch(segment -> !segment.rows().isEmpty());
+        if (options.writesSpool()) {
+            if (hasEmptySpan && hasRows) {
+                progress.retryWrite(acknowledged::storeBoundary);
+            }
+            return;
+        }
+        List<String> streams = cursors.stream()
+                .filter(StreamCursor::isExtending)
+                .map(cursor -> cursor.stream.name())
+                .toList();
+        if (intendedStreams.addAll(streams) || (hasRows && boundary > intendedBoundary)) {
+            intendedBoundary = boundary;
+            acknowledged.storeIntents(streams, boundary, continuity.getInputId());
+        }
+    }
+
+    /**
+     * Sends the step to {@code to}. Nothing new is sent to a stream until its primary has confirmed that the repeated input is
+     * identical. That needs no commit, so live input continues during a split.
+     */
+    void sendStep(SegmentCutter.Step step, long to) {
+        List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
+        for (SegmentCutter.Segment segment : step.segments()) {
+            if (segment.endsResend()) {
+                source.waitForAdmissions();
+            }
+            progress.requireNoFailure();
+            acknowledgements.add(progress.addSegment(
+                    segment.rows().rowCount(),
+                    to,
+                    source.send(segment.streams(), segment.from(), segment.to(), segment.rows())));
+            if (segment.endsResend()) {
+                source.waitForAdmissions();
+                progress.requireNoFailure();
+            }
+            limitBacklog(segment);
+        }
+        acknowledged.addSegments(to, step.segments(), findEmptyEnd(), continuity.getInputId(), acknowledgements);
+        sentBoundary = Math.max(sentBoundary, to);
+    }
+
+    private void storeOmittedRows(Omission omission, Batch rows) {
+        hasOmittedSpan |= omission == Omission.IN_GAP;
+        switch (omission == Omission.IN_GAP && abandonsGaps ? Omission.ABANDONED : omission) {
+            case SKIPPED -> progress.addSkippedRows(rows.rowCount());
+            case UNCOMPARED -> progress.storeRejectedRows(rows, "another input has committed the span of rows");
+            case ABANDONED -> progress.storeAbandonedRows(rows);
+            case IN_GAP -> progress.storeGapRows(rows, continuity.getInputId());
+        }
+    }
+
+    private void applyGapPolicy(SegmentCutter.Gap gap, List<String> streams) {
+        Span span = gap.span();
+        hasOmittedSpan = true;
+        acknowledged.addGap(streams, span.to());
+        if (gap.hasEnded()) {
+            progress.reportGap(new Hole(streams.getFirst(), streams.size(), span), abandonsGaps);
+        }
+        if (gap.hasEnded() && abandonsGaps) {
+            CompletableFuture<Void> _ =
+                    progress.addSegment(0, span.to(), source.abandonSpan(streams, span.from(), span.to()));
+            // Once the end of the gap is stored, no later run abandons it.
+            if (options.writesSpool()) {
+                source.sync();
+            } else {
+                source.waitForAdmissions();
+            }
+        }
+    }
+
+    /** Only live rows need to overtake unacknowledged ones. A backlog waits in its topic, and not in temporary files. */
+    private void limitBacklog(SegmentCutter.Segment segment) {
+        if (options.mode() == IngestOptions.Mode.TOPIC
+                && segment.to() < Timestamps.fromInstant(Instant.now()) - MIN_BACKLOG_AGE_NANOS) {
+            unadmittedBacklogBytes += segment.rows().estimateBytes();
+        }
+        if (unadmittedBacklogBytes >= MAX_UNADMITTED_BACKLOG_BYTES) {
+            source.waitForAdmissions();
+            unadmittedBacklogBytes = 0;
+        }
+    }
+
+    /** Returns the time before which the input has no unsent row. A stream that joins the run is empty up to it. */
+    private long findEmptyEnd() {
+        return Math.max(continuity.getEarliestRowTime(), sentBoundary);
+    }
+}

@@ -1,0 +1,202 @@
+package org.australis.connectors.ingest;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.connectors.input.Rejection;
+import org.australis.connectors.input.RowChunk;
+import org.australis.connectors.input.StreamAssigner;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.ClockSkew;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds streams to a run: it locks them, recovers what ended runs have left of them, and asks the cluster for their status. It waits
+ * as long as that takes, while the input stays in its file, capture or topic.
+ */
+final class StreamAcquirer implements ChunkFilter {
+    /** Parses the captures of ended runs that may have rows of {@code streams}, or of any stream if that is empty. */
+    interface CaptureRecovery {
+        void recoverCaptures(List<StreamDescription> streams) throws InterruptedException;
+    }
+
+    private final IngestContext context;
+    private final IngestTarget target;
+    private final IngestOptions options;
+    private final SpoolRecovery recovery;
+    private final ForeignStreams foreignStreams;
+    private final SegmentCutter cutter;
+    private final HeldRows heldRows;
+    private final Continuity continuity;
+
+    /** Null if this run itself parses such a capture. */
+    private final @Nullable CaptureRecovery captureRecovery;
+
+    private final List<String> acquiredStreams = new ArrayList<>();
+
+    /** Once these are spent, a stale status costs only a resend of committed rows. */
+    private int remainingRefreshCount = 10;
+
+    /** The time of this run's first row in input order, or END. */
+    private long firstRowTime = Timestamps.END;
+
+    StreamAcquirer(
+            IngestContext context,
+            IngestOptions options,
+            SpoolRecovery recovery,
+            BoundaryFile boundaryFile,
+            SegmentCutter cutter,
+            HeldRows heldRows,
+            Continuity continuity,
+            @Nullable CaptureRecovery captureRecovery) {
+        this.context = context;
+        this.options = options;
+        this.recovery = recovery;
+        this.cutter = cutter;
+        this.heldRows = heldRows;
+        this.continuity = continuity;
+        this.captureRecovery = captureRecovery;
+        target = context.target();
+        foreignStreams = new ForeignStreams(context.locks(), boundaryFile, context.messages());
+    }
+
+    /** Returns the names of the run's streams, in the order of their acquisition. */
+    List<String> getStreams() {
+        return acquiredStreams;
+    }
+
+    /** Adds the streams that live input covers from its start: {@code selectedStreams}, and those of its earlier runs. */
+    void acquireInitialStreams(List<StreamDescription> selectedStreams) throws InterruptedException {
+        if (captureRecovery != null) {
+            acquireStreams(selectedStreams, Timestamps.END);
+        }
+        addLockableStreams(Stream.concat(
+                selectedStreams.stream(),
+                recovery.listInputStreams(continuity.getInputId()).stream().map(this::getStream)));
+    }
+
+    /** Adds {@code streams} for input that ends at {@code end}. One whose owner has reached {@code end} needs no lock, since it is not extended. */
+    void acquireStreams(Collection<StreamDescription> streams, long end) throws InterruptedException {
+        for (String stream :
+                streams.stream().map(StreamDescription::name).sorted().toList()) {
+            boolean _ = foreignStreams.tryLockBefore(stream, Timestamps.subtract(end, 1), false);
+        }
+        addStreams(List.copyOf(streams));
+    }
+
+    /** Adds the streams of the latest ended run, for input that has ended without naming one. */
+    void acquireLatestStreams() throws InterruptedException {
+        if (captureRecovery != null && acquiredStreams.isEmpty()) {
+            captureRecovery.recoverCaptures(List.of());
+            addStreams(
+                    recovery.lockLatestStreams().stream().map(this::getStream).toList());
+        }
+    }
+
+    /** Rejects the rows and markers beyond {@code max_clock_skew}, since the cluster would refuse their whole segment. */
+    @Override
+    public RowChunk filterChunk(RowChunk chunk) {
+        long clockTime = target.readLatestClock();
+        ClockSkew skew = ClockSkew.fromTable(target.getTable());
+        long maxTime = skew.computeLimit(clockTime) - (chunk.getMarker().isPresent() ? 0 : 1);
+        return chunk.rejectRows(
+                getColumnName(target.getTable().timeColumn()),
+                row -> chunk.getTime(row) > maxTime ? skew.describeExcess(chunk.getTime(row), clockTime) : null);
+    }
+
+    @Override
+    public @Nullable Rejection findStreamConflict(RowChunk chunk, int row) {
+        TableDefinition table = target.getTable();
+        long time = chunk.getTime(row);
+        firstRowTime = firstRowTime == Timestamps.END ? time : firstRowTime;
+        StreamCursor cursor = cutter.findCursor(chunk.getRows(), row);
+        if (cursor == null && (cursor = tryAcquireStream(chunk.getRows(), row)) == null) {
+            String stream = getStream(chunk.getRows(), row).name();
+            return chunk.createRejection(
+                    row, getColumnName(table.streamColumn()), ForeignStreams.describeOwner(stream));
+        }
+        ResumePoint point = cursor.resumePoint;
+        if (!continuity.isLate(point, time, firstRowTime) || cutter.isAbandoned(cursor, time)) {
+            return null;
+        }
+        String cause = DisorderFilter.describeBoundaryViolation(time, point.boundary(), "an earlier run");
+        return chunk.createRejection(row, getColumnName(table.timeColumn()), cause);
+    }
+
+    /** Returns null if another run keeps the stream of a row. The streams of the later rows share the request for the status. */
+    private @Nullable StreamCursor tryAcquireStream(Batch rows, int row) {
+        List<StreamDescription> streams = IntStream.range(row, rows.rowCount())
+                .filter(index -> cutter.findCursor(rows, index) == null)
+                .mapToObj(index -> getStream(rows, index))
+                .distinct()
+                .toList();
+        try {
+            addLockableStreams(streams.stream());
+            // A run without any stream may be the owner's successor, so it waits without a timeout.
+            boolean hasTimeout = !acquiredStreams.isEmpty() || captureRecovery == null;
+            if (foreignStreams.tryLockBefore(streams.getFirst().name(), rows.times()[row], hasTimeout)) {
+                addLockableStreams(streams.stream());
+            }
+            return cutter.findCursor(rows, row);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
+        }
+    }
+
+    private void addLockableStreams(Stream<StreamDescription> streams) throws InterruptedException {
+        Set<String> knownStreams = new HashSet<>(acquiredStreams);
+        addStreams(streams.filter(stream ->
+                        knownStreams.add(stream.name()) && context.locks().tryLock(stream.name()))
+                .toList());
+    }
+
+    private void addStreams(List<StreamDescription> streams) throws InterruptedException {
+        if (streams.isEmpty()) {
+            return;
+        }
+        List<StreamDescription> lockedStreams = streams.stream()
+                .filter(stream -> context.locks().isLocked(stream.name()))
+                .toList();
+        List<String> lockedNames =
+                lockedStreams.stream().map(StreamDescription::name).toList();
+        if (captureRecovery != null && acquiredStreams.isEmpty() && !lockedStreams.isEmpty()) {
+            captureRecovery.recoverCaptures(lockedStreams);
+            context.locks().retainLocks(Set.copyOf(lockedNames));
+        }
+        recovery.openSpools(lockedNames);
+        target.refreshStatuses(streams);
+        while (lockedNames.stream().anyMatch(recovery::hasStaleStatus) && remainingRefreshCount-- > 0) {
+            Thread.sleep(IngestTarget.RETRY_DELAY);
+            target.refreshStatuses(streams);
+        }
+        for (StreamDescription stream : streams) {
+            ResumePoint point = recovery.resumeStream(stream, continuity.getInputId());
+            cutter.addStream(stream, point);
+            recovery.takeHeldRows(
+                    stream.name(), point, heldRows, options.continuity().overlap());
+            acquiredStreams.add(stream.name());
+        }
+    }
+
+    private StreamDescription getStream(Batch rows, int row) {
+        return target.getStream(cutter.readStreamValue(rows, row));
+    }
+
+    private StreamDescription getStream(String name) {
+        return target.getStream(StreamAssigner.convertStreamName(target.getTable(), name));
+    }
+
+    private @Nullable String getColumnName(int column) {
+        return column < 0 ? null : target.getTable().schema().getField(column).name();
+    }
+}

@@ -1,0 +1,70 @@
+package org.australis.connectors.input;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that has had a followed path. It stays readable after a rename or a deletion.
+ *
+ * @param isDirectSuccessor whether no other file has had the path since the previous open file
+ */
+public record OpenFile(FileChannel channel, long inode, FileTime creationTime, boolean isDirectSuccessor) {
+    static final int SAMPLE_BYTES = 4096;
+
+    /** Returns null if {@code path} has no file, or changes meanwhile. */
+    public static @Nullable OpenFile tryOpen(Path path, boolean isDirectSuccessor) throws IOException {
+        long inode = readInode(path);
+        try {
+            FileTime creationTime =
+                    Files.readAttributes(path, BasicFileAttributes.class).creationTime();
+            FileChannel channel = FileChannel.open(path);
+            if (inode >= 0 && inode == readInode(path)) {
+                return new OpenFile(channel, inode, creationTime, isDirectSuccessor);
+            }
+            channel.close();
+            return null;
+        } catch (NoSuchFileException _) {
+            return null;
+        }
+    }
+
+    /** Returns -1 if {@code path} has no file. */
+    public static long readInode(Path path, LinkOption... options) throws IOException {
+        try {
+            return (long) Files.getAttribute(path, "unix:ino", options);
+        } catch (NoSuchFileException _) {
+            return -1;
+        }
+    }
+
+    public static long parseInode(String fingerprint) {
+        return Long.parseLong(fingerprint.substring(0, fingerprint.indexOf(' ')));
+    }
+
+    /** Returns the inode, and a checksum of the first and last bytes before {@code offset} or else the creation time. Inodes are reused. */
+    public String computeFingerprint(long offset) throws IOException {
+        CRC32C checksum = new CRC32C();
+        checksum.update(readBytesBefore(Math.min(offset, SAMPLE_BYTES)));
+        checksum.update(readBytesBefore(offset));
+        return inode + " " + (offset == 0 ? creationTime.toString() : Long.toHexString(checksum.getValue()));
+    }
+
+    /** Returns up to {@link #SAMPLE_BYTES} bytes, and fewer if the file ends before {@code offset}. */
+    byte[] readBytesBefore(long offset) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(offset, SAMPLE_BYTES));
+        for (int count = 0; count >= 0 && bytes.hasRemaining(); ) {
+            count = channel.read(bytes, offset - bytes.remaining());
+        }
+        return Arrays.copyOf(bytes.array(), bytes.position());
+    }
+}

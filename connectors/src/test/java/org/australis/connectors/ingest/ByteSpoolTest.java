@@ -1,0 +1,94 @@
+package org.australis.connectors.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import org.australis.connectors.input.TextPosition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(30)
+class ByteSpoolTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void theNextReaderOfAPipeGetsTheStartOfAnIncompleteLine() throws Exception {
+        Path pipe = createPipe();
+        try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteSpool first = startReceiving(pipe);
+            producer.write(StandardCharsets.UTF_8.encode("1\n12"));
+            assertThat(first.openStream(0, 0).read(new byte[100])).isEqualTo(2);
+            first.stopWriting();
+            producer.write(StandardCharsets.UTF_8.encode("34\n"));
+            ByteSpool second = startReceiving(pipe);
+            assertThat(second.openStream(0, 0).readNBytes(7)).asString().isEqualTo("1\n1234\n");
+            second.stopWriting();
+        }
+    }
+
+    @Test
+    void linesBeyondTheCapacityOfThePipeDoNotBlockTheProducer() throws Exception {
+        byte[] text =
+                ("a\n" + "b".repeat(300_000) + "\n" + "c".repeat(3_000_000) + "\n").getBytes(StandardCharsets.UTF_8);
+        Path pipe = createPipe();
+        ByteSpool spool = startReceiving(pipe);
+        try (OutputStream producer = Files.newOutputStream(pipe)) {
+            // Each such write occupies a page of the pipe, but fills only half of it.
+            for (int offset = 0; offset < text.length; offset += 2049) {
+                producer.write(text, offset, Math.min(text.length - offset, 2049));
+            }
+        }
+        assertThat(spool.openStream(0, 0).readNBytes(text.length)).isEqualTo(text);
+        spool.stopWriting();
+    }
+
+    @Test
+    void aLaterRunReadsTheBytesThatAreNotReleased() throws IOException {
+        byte[] block = new byte[5 << 20];
+        new Random(1).nextBytes(block);
+        ByteSpool spool = new ByteSpool(directory, _ -> {});
+        spool.appendBytes(spool.openConnection(), block, 10);
+        long connection = spool.openConnection();
+        for (int index = 0; index < 5; index++) {
+            spool.appendBytes(connection, block, block.length);
+        }
+        ReadState state = new ReadState(
+                Map.of(connection, new TextPosition(3L * block.length, 0, "", "")), 2, DisorderFilter.State.INITIAL);
+        spool.releaseBytes(state);
+        assertThat(directory.toFile().list()).hasSize(2);
+
+        ByteSpool recovered = new ByteSpool(directory, _ -> {});
+        recovered.stopWriting();
+        assertThat(recovered.listUnreadConnections(state)).containsExactly(connection);
+        InputStream stream = recovered.openStream(connection, 3L * block.length);
+        assertThat(stream.readNBytes(block.length)).isEqualTo(block);
+        assertThat(stream.readAllBytes()).isEqualTo(block);
+    }
+
+    private Path createPipe() throws Exception {
+        Path pipe = directory.resolve("pipe");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        return pipe;
+    }
+
+    private ByteSpool startReceiving(Path pipe) throws IOException {
+        ByteSpool spool = new ByteSpool(directory, _ -> {});
+        Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+            Pipes.receiveBytes(pipe, InputStream.nullInputStream(), spool);
+            return true;
+        }));
+        return spool;
+    }
+}
