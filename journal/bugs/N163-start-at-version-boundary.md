@@ -11,3 +11,5 @@ refused. The fix of N1 caused it.
 and ignores that stream. To keep a join running, create the successor before closing the last stream.
 
 **Test.** `SuccessorStreamTest.versionsDelayTheStartOnlyUpToTheClock`.
+
+That fix made the join ignore the new stream without ending (N808). [Fences](../fences.md) describes what replaced it and its test.

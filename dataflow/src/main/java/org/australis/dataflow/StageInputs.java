@@ -1,5 +1,7 @@
 package org.australis.dataflow;
 
+import java.util.HashMap;
+import org.australis.ingest.streams.PartitionCaller;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -62,6 +64,10 @@ final class StageInputs implements FragmentInput {
      */
     private final Set<InputChannel> versionChannels = new HashSet<>();
 
+    /** The channels of all scans, by whether they have the versions of a temporal join. */
+    private final Map<Boolean, List<InputChannel>> scanChannels = new HashMap<>();
+
+    private @Nullable ClosedEventLimit closedEventLimit;
     private final SUnion union;
     private final InputResets resets;
     private TimeGrid rowGrid = TimeGrid.FINEST;
@@ -114,6 +120,8 @@ final class StageInputs implements FragmentInput {
         progress.clearChannels();
         lookbacksByScanReceiver.clear();
         versionChannels.clear();
+scanChannels.clear();
+closedEventLimit = null;
         streams = newStreams;
         createChannels();
         setFetchPostponed(isFetchPostponed);
@@ -382,7 +390,20 @@ final class StageInputs implements FragmentInput {
 
     @Override
     public long getStableLimit() {
-        return emptyScans.isEmpty() ? query.findOutputEnd() : start;
+        if (!emptyScans.isEmpty()) {
+            return start;
+        }
+        if (query.findOutputEnd() != Timestamps.END || haveScansEnded(true) || !haveScansEnded(false)) {
+            return query.findOutputEnd();
+        }
+        if (closedEventLimit == null) {
+            closedEventLimit = new ClosedEventLimit(new PartitionCaller(endpoint, query.getCatalog()), query.getEntry().plan(), streams, union::scheduleRefresh);
+        }
+        return Math.max(Math.max(start, union.getStableFrontier()), closedEventLimit.findLimit());
+    }
+
+    private boolean haveScansEnded(boolean hasVersions) {
+        return scanChannels.getOrDefault(hasVersions, List.of()).stream().allMatch(channel -> channel.getStableFrontier() == Timestamps.END);
     }
 
     @Override
@@ -454,7 +475,8 @@ final class StageInputs implements FragmentInput {
             versionChannels.addAll(added);
         }
         if (producer.scan()) {
-            QueryPlan.Scan scan = query.getScan(producer.index());
+            scanChannels.computeIfAbsent(hasVersions, _ -> new ArrayList<>()).addAll(added);
+QueryPlan.Scan scan = query.getScan(producer.index());
             OpenWindows windows = new OpenWindows(
                     OutputGrid.findScanGrid(query.getEntry().plan(), scan), scan.lookback(), mustBeContinuous);
             for (InputChannel channel : added) {
@@ -476,6 +498,7 @@ final class StageInputs implements FragmentInput {
                 List<InputChannel> added = factory.createScanChannels(
                         -1, scan, query.countOutputs(step), progress.createListener(startsDeadlines));
                 progress.addChannels(added);
+scanChannels.computeIfAbsent(query.getEntry().plan().readsVersions(step), _ -> new ArrayList<>()).addAll(added);
                 if (!startsDeadlines) {
                     versionChannels.addAll(added);
                 }

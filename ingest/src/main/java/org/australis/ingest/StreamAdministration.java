@@ -97,6 +97,13 @@ public final class StreamAdministration {
         return changeStates(namesByTable, state, closedCount -> closedCount == streamCount);
     }
 
+    /** Abandons the holes that the streams have now, and changes no state. Returns the abandoned spans of each partition. */
+    public CompletableFuture<List<StreamMethods.Holes>> abandonHoles(Map<String, List<String>> namesByTable) {
+        return callPrimaries(namesByTable, null, request -> caller.call(request.id(), StreamMethods.LIST_HOLES, request, STATE_TIMEOUT_NANOS)
+                .thenCompose(holes -> callerCheck.requireWaiting()
+                        .thenCompose(_ -> caller.call(request.id(), StreamMethods.ABANDON_HOLES, holes, STATE_TIMEOUT_NANOS))));
+    }
+
     /** Decides on a refusal before any partition changes. A stream that is closed meanwhile counts as closed afterwards. */
     private CompletableFuture<List<String>> changeStates(
             Map<String, List<String>> namesByTable, StreamState state, IntPredicate refusesResume) {
@@ -138,17 +145,14 @@ public final class StreamAdministration {
         return results.stream().flatMap(result -> result.names().stream()).toList();
     }
 
-    /** Returns the latest event time of the partitions that answer, or {@code Timestamps.BEGINNING} before any input. */
+    /** See {@link PartitionCaller#fetchLatestTime}. */
     public CompletableFuture<Long> findLatestTime(String table) {
-        return describePartitions(table, false)
-                .thenApply(descriptions -> SiteTimes.resolveLatest(descriptions.stream()
-                        .map(StreamMethods.Description::latest)
-                        .toList()));
+        return caller.fetchLatestTime(PartitionCaller.listPartitions(catalog.getSnapshot(), table), DESCRIBE_TIMEOUT_NANOS);
     }
 
     /** Returns the status of each stream. The state is "unknown" where no member of the partition answers. */
     public CompletableFuture<List<ClusterStatus.StreamStatus>> listStreamStatuses(String table) {
-        return describePartitions(table, true).thenApply(descriptions -> {
+        return describeStreams(table).thenApply(descriptions -> {
             // The log of another region can hold a refused stream of the same name.
             Map<List<String>, ClusterStatus.StreamStatus> statuses = new HashMap<>();
             descriptions.forEach(description -> description
@@ -256,9 +260,8 @@ public final class StreamAdministration {
         return streamsByRegion;
     }
 
-    private CompletableFuture<List<StreamMethods.Description>> describePartitions(
-            String table, boolean includeStreams) {
+    private CompletableFuture<List<StreamMethods.Description>> describeStreams(String table) {
         return caller.describePartitions(
-                PartitionCaller.listPartitions(catalog.getSnapshot(), table), includeStreams, DESCRIBE_TIMEOUT_NANOS);
+                PartitionCaller.listPartitions(catalog.getSnapshot(), table), true, DESCRIBE_TIMEOUT_NANOS);
     }
 }

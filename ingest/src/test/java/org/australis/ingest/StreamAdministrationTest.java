@@ -80,8 +80,20 @@ class StreamAdministrationTest {
     }
 
     @Test
-    void fencesEveryPartitionForANewRegionOrAPrunedSite() {
+    void fencesNoPartitionThatNoMatchingQueryReads() {
         cluster.startSite();
+        addQuery("site0", 0);
+        long frontier = cluster.getCommittedFrontier("r01-n01");
+
+        assertThat(create(describeSite(1, "r03", null, false))).allMatch(stream -> stream.start() >= frontier);
+
+        assertThat(cluster.findView("r01-n01").getFenceTime(0)).isEqualTo(END);
+    }
+
+    @Test
+    void fencesEveryReadPartitionForANewRegionOrAPrunedSite() {
+        cluster.startSite();
+        addQuery("all", null);
         addQuery("site2", 2);
         long frontier = cluster.getCommittedFrontier("r01-n01");
 
@@ -128,6 +140,14 @@ class StreamAdministrationTest {
         cluster.network.isolate("r03");
         assertThatThrownBy(() -> create(describeSite(2, "r02", null, false)))
                 .hasMessageContaining("events/r03 is unavailable");
+        assertThat(cluster.findView("r01-n01").getFenceTime(1)).isEqualTo(END);
+
+        cluster.network.heal();
+        world.runFor(20 * SECOND);
+        CompletableFuture<?> probed = cluster.getAdministration().createStreams(TABLE, describeSite(2, "r02", null, false));
+        world.runUntil(() -> cluster.findView("r01-n01").getFenceTime(1) != END, 5 * SECOND);
+        cluster.network.isolate("r03");
+        assertThatThrownBy(() -> cluster.await(probed)).hasMessageContaining("is unavailable");
         world.runFor(SECOND);
         assertThat(cluster.getTable().membershipVersion()).isEqualTo(2);
         assertThat(cluster.getTable().streams()).hasSize(6);

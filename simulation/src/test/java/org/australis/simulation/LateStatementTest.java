@@ -159,8 +159,8 @@ class LateStatementTest extends FailingQueryFixture {
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runFor(15 * SECOND);
 
-        assertThat(reader.getStableRows()).hasSize(nextSecond);
-        assertThat(reader.getFailure()).contains("was dropped");
+        assertThat(reader.getStableRows()).hasSize(2);
+assertThat(reader.getFailure()).isEqualTo("query q was dropped");
     }
 
     @Test
@@ -179,19 +179,18 @@ class LateStatementTest extends FailingQueryFixture {
     }
 
     @Test
-    void subscriberReadsUpToThePendingBoundaryOfADroppedQuery() {
+    void subscriberOfADroppedQueryDoesNotWaitForAPendingBoundary() {
         script.createStream(READINGS, 2);
         RecordReader reader = createQuery(PAIRS);
         script.commitSegment(2, 0, 2);
         sendSeconds(10);
         script.cluster.executeSql(REPLACEMENT + "; DROP QUERY q");
         script.world.runFor(15 * SECOND);
-        sendSeconds(5);
-        script.commitSegment(2, 2, nextSecond);
-        script.world.runFor(15 * SECOND);
-
-        assertThat(reader.getStableRows()).hasSize(10);
+        assertThat(reader.getStableRows()).hasSize(2);
         assertThat(reader.getFailure()).contains("query q was dropped");
+
+        sendSeconds(5); script.commitSegment(2, 2, nextSecond); script.world.runFor(15 * SECOND);
+        assertRecordEndsAfter(reader.getStableRows(), "query q was dropped");
     }
 
     private long findStateBytes(String query) {

@@ -1,5 +1,11 @@
 package org.australis.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.simulation.workload.Topology;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
@@ -11,6 +17,30 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LatestStartTest {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void latestIsRefusedWhileTheOnlyActivePartitionDoesNotAnswer(boolean hasClosedStream) {
+        ScriptedCluster script = new ScriptedCluster(1, new Topology(5, 2, 1));
+        script.createStream(READINGS, 5);
+        if (hasClosedStream) {
+            script.createStream(READINGS, 2);
+            script.commitSegment(2, 0, 1);
+            script.cluster.executeSql("ALTER STREAM '2' INTO readings CLOSE");
+        }
+        script.commitSegment(5, 0, 10);
+        List<String> members = script.cluster.listMembers(READINGS, "r5");
+members.forEach(member -> script.world.getProcess(member).pause());
+        script.world.runFor(10 * SECOND);
+
+        String sql = "CREATE QUERY q AS SELECT amount FROM readings";
+        assertThatThrownBy(() -> script.cluster.executeSql(sql)).hasMessageContaining("cannot resolve start in table 'readings'");
+
+        members.forEach(member -> script.world.getProcess(member).resume());
+        script.world.runFor(10 * SECOND);
+        script.cluster.executeSql(sql);
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").start()).isEqualTo(10 * SECOND);
+    }
+
     @Test
     @ExpectedToFail(value = "N224", withExceptions = AssertionError.class)
     void queryWhoseLookbackExceedsTheRetainedInputStartsAtTheLatestTime() {

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why the version is outdated, or empty if it is not
  * @param isReplaceable whether the cluster can replace an outdated version by itself
+ * @param awaitsEventStream whether the versions of a temporal join cannot have advanced the stable output beyond its closed event
+ *     streams. Up to 8c515bd9 they did, so a query of such a release has false until it reads a new event stream.
  */
-public record PlanCheckEntry(int plannerVersion, String problem, boolean isReplaceable) {
+public record PlanCheckEntry(int plannerVersion, String problem, boolean isReplaceable, boolean awaitsEventStream) {
     public static final CatalogKind<PlanCheckEntry> KIND = new CatalogKind<>("plan_check", PlanCheckEntry.class);
 
     public static String formatName(QueryEntry version) {
@@ -21,6 +23,10 @@ public record PlanCheckEntry(int plannerVersion, String problem, boolean isRepla
 
     public static @Nullable PlanCheckEntry find(CatalogSnapshot snapshot, QueryEntry version) {
         return snapshot.find(KIND, formatName(version));
+    }
+
+    public PlanCheckEntry markAwaitingEventStream() {
+        return new PlanCheckEntry(plannerVersion, problem, isReplaceable, true);
     }
 
     /** Returns why {@code query}, or an earlier version of it that still produces output, is outdated. Otherwise returns empty. */

@@ -70,7 +70,11 @@ public final class DeployedQuery {
         failures = new QueryFailures(entry, List.of());
     }
 
-    public QueryEntry getEntry() {
+    public Catalog getCatalog() {
+return catalog;
+}
+
+public QueryEntry getEntry() {
         return entry;
     }
 

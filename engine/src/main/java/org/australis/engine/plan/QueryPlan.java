@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param startLookback how far before the query's start input can affect the result, versions apart. It is finite, because a session
  *     that began before the start is omitted.
  * @param startDuration how long after the query's start the result can differ from that of an earlier start. A session or a partition that
- *     spans the start can differ for longer. Only the choice of a new version's boundary needs it, and earlier releases stored none.
+ *     spans the start can differ for longer. It affects no row, and earlier releases stored none.
  */
 public record QueryPlan(
         Schema schema,
@@ -36,6 +36,11 @@ public record QueryPlan(
                                 stage -> streamVersionScans(stage, stage.root()).anyMatch(step::equals))
                 : readsVersions(step);
         return hasVersions ? Timestamps.BEGINNING : Timestamps.subtract(queryStart, startLookback);
+    }
+
+    /** Returns a time after every result of the input rows before {@code rowsEnd}. */
+    public long computeResultEnd(long rowsEnd) {
+        return Timestamps.add(rowsEnd, startDuration);
     }
 
     /** Returns whether one fragment reads all scans and produces the result. */

@@ -1,5 +1,9 @@
 package org.australis.ingest.streams;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Map;
+import org.australis.catalog.metadata.TableEntry;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,31 +82,62 @@ public final class PartitionCaller {
                 .exceptionally(_ -> Timestamps.END);
     }
 
-    /** Commits the fence of a membership version in every partition of a table. */
-    public CompletableFuture<TableFence> commitFences(CatalogSnapshot snapshot, String table, long version) {
-        return commitFences(listPartitions(snapshot, table), version);
+    /**
+     * Calls {@code method}, which is {@link StreamMethods#PROBE_FENCE} or {@link StreamMethods#FENCE}, with the next membership
+     * version of each partition's table. Probe first: while one partition does not answer, the others' fences block stable output.
+     *
+     * @return the results by table
+     */
+    public CompletableFuture<Map<String, TableFence>> requestFences(
+            RpcMethod<StreamMethods.FenceRequest, StreamMethods.FenceResult> method, CatalogSnapshot snapshot, List<PartitionEntry> partitions, long timeoutNanos) {
+        return Futures.collectAll(partitions.stream()
+                        .map(entry -> {
+                            String table = entry.id().table();
+                            long version = snapshot.get(TableEntry.KIND, table).membershipVersion() + 1;
+                            return call(entry, method, new StreamMethods.FenceRequest(entry.id(), version), timeoutNanos)
+                                    .thenApply(result -> Map.entry(table, result));
+                        })
+                        .toList())
+                .thenApply(results -> results.stream()
+                        .collect(Collectors.groupingBy(Map.Entry::getKey, Collectors.mapping(
+                                Map.Entry::getValue, Collectors.collectingAndThen(Collectors.toList(), TableFence::new)))));
     }
 
-    CompletableFuture<TableFence> commitFences(List<PartitionEntry> partitions, long version) {
-        return Futures.collectAll(partitions.stream()
-                        .map(entry -> call(
-                                entry,
-                                StreamMethods.FENCE,
-                                new StreamMethods.FenceRequest(entry.id(), version),
-                                COMMIT_TIMEOUT_NANOS))
+    /**
+     * Returns the latest event time of {@code partitions}, or {@code Timestamps.BEGINNING} before any input. Those that do not
+     * answer are ignored if another has an active stream with a boundary. Otherwise the time is unknown, and the future fails.
+     */
+    public CompletableFuture<Long> fetchLatestTime(List<PartitionEntry> partitions, long timeoutNanos) {
+        List<CompletableFuture<SiteTimes>> calls = partitions.stream()
+                .map(entry -> describePartition(entry, false, timeoutNanos).thenApply(StreamMethods.Description::latest))
+                .toList();
+        return collectAnswers(calls)
+                .thenCompose(answers -> answers.size() == calls.size() || SiteTimes.resolveLatest(answers) == Timestamps.BEGINNING
+                        ? Futures.collectAll(calls)
+                        : hasActiveInput(IntStream.range(0, calls.size()).filter(index -> !calls.get(index).isCompletedExceptionally()).mapToObj(partitions::get).toList(), timeoutNanos)
+                                .thenCompose(isCurrent -> isCurrent ? CompletableFuture.completedFuture(answers) : Futures.collectAll(calls)))
+                .thenApply(SiteTimes::resolveLatest);
+    }
+
+    private CompletableFuture<Boolean> hasActiveInput(List<PartitionEntry> partitions, long timeoutNanos) {
+        return collectAnswers(partitions.stream().map(entry -> call(entry, StreamMethods.GET_BOUNDARIES, entry.id(), timeoutNanos)).toList())
+                .thenApply(answers -> answers.stream()
+                        .flatMap(answer -> answer.activeBoundaries().values().stream())
+                        .anyMatch(boundary -> boundary != Timestamps.BEGINNING));
+    }
+
+/** Returns the results of the {@code calls} that succeed. */
+    private static <R> CompletableFuture<List<R>> collectAnswers(List<CompletableFuture<R>> calls) {
+        return Futures.collectAll(calls.stream()
+                        .map(call -> call.thenApply(Optional::of).exceptionally(_ -> Optional.empty()))
                         .toList())
-                .thenApply(TableFence::new);
+                .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
     }
 
     /** Describes each partition that has a member which answers within the timeout. The future does not fail. */
     public CompletableFuture<List<StreamMethods.Description>> describePartitions(
             List<PartitionEntry> partitions, boolean includeStreams, long timeoutNanos) {
-        return Futures.collectAll(partitions.stream()
-                        .map(entry -> describePartition(entry, includeStreams, timeoutNanos)
-                                .thenApply(Optional::of)
-                                .exceptionally(_ -> Optional.empty()))
-                        .toList())
-                .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+        return collectAnswers(partitions.stream().map(entry -> describePartition(entry, includeStreams, timeoutNanos)).toList());
     }
 
     /** If no member answers, the standbys describe the streams, so that a source in their region can start during a split. */

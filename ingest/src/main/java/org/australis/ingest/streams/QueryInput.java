@@ -1,5 +1,6 @@
 package org.australis.ingest.streams;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +28,8 @@ record QueryInput(Map<PartitionId, Set<String>> streams, Map<PartitionId, Set<St
     /** Returns the distinct inputs of the queries that read {@code partition}. It is pure and may be slow. */
     static List<QueryInput> listInputs(CatalogSnapshot snapshot, PartitionId partition) {
         return TableReaders.listQueries(snapshot, partition.table()).stream()
-                .map(query -> findInput(snapshot, query))
+                .flatMap(query -> Stream.of(List.of(query), listVersionsFrom(snapshot, query)).distinct())
+.map(versions -> findInput(snapshot, versions))
                 .filter(input -> input.streams().containsKey(partition))
                 .distinct()
                 .toList();
@@ -85,8 +87,21 @@ record QueryInput(Map<PartitionId, Set<String>> streams, Map<PartitionId, Set<St
                 .reduce(Timestamps.END, Math::min);
     }
 
-    private static QueryInput findInput(CatalogSnapshot snapshot, QueryEntry query) {
+    /** Returns {@code version} and its successors. Their output waits for it, so its paused streams follow their streams too. */
+    private static List<QueryEntry> listVersionsFrom(CatalogSnapshot snapshot, QueryEntry version) {
+        QueryEntry latest = version.span().to() == Timestamps.END ? null : snapshot.find(QueryEntry.KIND, version.resolveQueryName());
+        return latest == null || version.isRepair()
+                ? List.of(version)
+                : latest.listVersions(snapshot).stream().dropWhile(other -> other.id() != version.id()).toList();
+    }
+
+    private static QueryInput findInput(CatalogSnapshot snapshot, List<QueryEntry> versions) {
         QueryInput input = new QueryInput(new LinkedHashMap<>(), new LinkedHashMap<>());
+        versions.forEach(version -> addStreams(input, snapshot, version));
+        return input;
+    }
+
+    private static void addStreams(QueryInput input, CatalogSnapshot snapshot, QueryEntry query) {
         List<QueryStreams.Scan> scans = QueryStreams.find(snapshot, query).scans();
         for (int scan = 0; scan < scans.size(); scan++) {
             boolean hasVersions = query.plan().readsVersions(new QueryPlan.StageInput(true, scan));
@@ -100,6 +115,5 @@ record QueryInput(Map<PartitionId, Set<String>> streams, Map<PartitionId, Set<St
                 }
             }
         }
-        return input;
-    }
+}
 }

@@ -1,5 +1,10 @@
 package org.australis.ingest.streams;
 
+import java.util.function.IntFunction;
+import java.util.function.Function;
+import org.australis.core.time.Span;
+import java.util.stream.Stream;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -111,8 +116,10 @@ public final class StreamCoordinator {
         }
     }
 
-    public CompletableFuture<Boolean> probeFence() {
-        return getPrimaryForFence().awaitCommit();
+    public CompletableFuture<StreamMethods.FenceResult> probeFence(StreamMethods.FenceRequest request) {
+        PartitionState logged = store.getLogged();
+        return describeFence(getPrimaryForFence(), request, new PartitionState.Fence(
+                request.membershipVersion(), logged.computeCompleteTime(), logged.findStreams(StreamState.CLOSED)));
     }
 
     private Primary getPrimaryForFence() {
@@ -128,7 +135,11 @@ public final class StreamCoordinator {
         if (findFence(request.membershipVersion()) == null) {
             primary.append(new LogEntry.Fence(request.membershipVersion()));
         }
-        PartitionState.Fence fence = Objects.requireNonNull(findFence(request.membershipVersion()));
+        return describeFence(primary, request, Objects.requireNonNull(findFence(request.membershipVersion())));
+    }
+
+    /** Completes once everything that is logged has been committed. */
+    private CompletableFuture<StreamMethods.FenceResult> describeFence(Primary primary, StreamMethods.FenceRequest request, PartitionState.Fence fence) {
         PartitionState logged = store.getLogged();
         List<StreamMethods.FencedStream> streams = new ArrayList<>();
         for (StreamProgress stream : logged.getStreams()) {
@@ -202,17 +213,47 @@ public final class StreamCoordinator {
         return primary.awaitCommit().thenApply(_ -> new StreamMethods.ClosedStreams(names));
     }
 
+    public CompletableFuture<StreamMethods.Holes> listHoles(StreamMethods.StateRequest request) {
+        member.recordDemand();
+        Primary primary = getPrimary();
+        Map<String, List<Span>> spansByStream = new TreeMap<>();
+        findStreams(request.streams()).stream()
+                .mapToObj(store.getLogged()::getStream)
+                .forEach(stream -> spansByStream.put(stream.getDefinition().name(), findHoles(stream)));
+        return primary.awaitCommit().thenApply(_ -> new StreamMethods.Holes(request.id(), spansByStream));
+    }
+
+    /** Returns the parts of {@code holes} that are abandoned afterwards. */
+    public CompletableFuture<StreamMethods.Holes> abandonHoles(StreamMethods.Holes holes) {
+        member.recordDemand();
+        Primary primary = getPrimary();
+        PartitionState logged = store.getLogged();
+        BitSet streams = new BitSet();
+        holes.spansByStream().keySet().stream().mapToInt(logged::findStreamIndex).filter(index -> index >= 0).forEach(streams::set);
+        Function<StreamProgress, Stream<Span>> requestedSpans = stream -> holes.spansByStream().getOrDefault(stream.getDefinition().name(), List.of()).stream();
+        abandonSpans(primary, streams, index -> requestedSpans.apply(logged.getStream(index))
+                .flatMap(span -> logged.getStream(index).getCoverage().findGaps(span.from(), span.to()).stream())
+                .toList());
+        Map<String, List<Span>> spansByStream = new TreeMap<>();
+        streams.stream().mapToObj(logged::getStream).forEach(stream -> spansByStream.put(
+                stream.getDefinition().name(),
+                requestedSpans.apply(stream).flatMap(span -> stream.getAbandonedSpans().intersect(span.from(), span.to()).stream()).toList()));
+        return primary.awaitCommit().thenApply(_ -> new StreamMethods.Holes(holes.id(), spansByStream));
+    }
+
     static void closeStreams(Primary primary, PartitionState logged, BitSet streams) {
-        abandonHoles(primary, logged, streams);
+        abandonSpans(primary, streams, index -> findHoles(logged.getStream(index)));
         PauseFiller.fillStreams(primary, logged, streams, Timestamps.END, false);
     }
 
-    private static void abandonHoles(Primary primary, PartitionState logged, BitSet streams) {
-        for (StreamSpan hole : StreamSpan.collect(streams, index -> {
-            Coverage coverage = logged.getStream(index).getCoverage();
-            return coverage.findGaps(Timestamps.BEGINNING, coverage.getLastBoundary());
-        })) {
-            primary.append(LogEntry.Segment.createEmpty(hole.streams(), hole.from(), hole.to(), true));
+    private static List<Span> findHoles(StreamProgress stream) {
+        Coverage coverage = stream.getCoverage();
+        return coverage.findGaps(Timestamps.BEGINNING, coverage.getLastBoundary());
+    }
+
+    private static void abandonSpans(Primary primary, BitSet streams, IntFunction<List<Span>> spanFinder) {
+        for (StreamSpan hole : StreamSpan.collect(streams, spanFinder)) {
+primary.append(LogEntry.Segment.createEmpty(hole.streams(), hole.from(), hole.to(), true));
         }
     }
 
@@ -223,7 +264,7 @@ public final class StreamCoordinator {
         streams.andNot(logged.findStreams(StreamState.CLOSED));
         streams.andNot(paused ? PauseFiller.findFilledStreams(logged) : logged.findStreams(StreamState.ACTIVE));
         if (paused) {
-            abandonHoles(primary, logged, streams);
+            abandonSpans(primary, streams, index -> findHoles(logged.getStream(index)));
         }
         if (!streams.isEmpty()) {
             primary.append(new LogEntry.PauseChange(streams, paused));

@@ -1,5 +1,10 @@
 package org.australis.ingest.streams;
 
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.australis.protocol.RpcMethod;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +33,8 @@ import org.australis.ingest.replication.ReplicaSetPlanner;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.CallerCheck;
+import org.australis.ingest.streams.StreamMethods.FenceRequest;
+import org.australis.ingest.streams.StreamMethods.FenceResult;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,21 +120,27 @@ public final class StreamCreator {
                                 ? createWithoutReaders(snapshot, table, partitions)
                                 : endpoint.scheduler()
                                         .offload(() -> TableReaders.find(snapshot, tableName, streams))
-                                        .thenCompose(readers ->
-                                                new FencedAttempt(snapshot, readers, partitions).fenceHomePartition()));
+                                        .thenCompose(readers -> createAtFence(snapshot, readers, partitions)));
+    }
+
+    /** A first pass only probes, so that no fence stays open while the statement waits for a partition that does not answer. */
+    private CompletableFuture<List<TableEntry.Stream>> createAtFence(CatalogSnapshot snapshot, TableReaders readers, List<PartitionEntry> newPartitions) {
+        FencedAttempt attempt = new FencedAttempt(snapshot, readers, newPartitions);
+        return attempt.findConstraint(StreamMethods.PROBE_FENCE)
+                .thenCompose(_ -> attempt.findConstraint(StreamMethods.FENCE))
+                .thenCompose(attempt::resolveFences);
+    }
+
+    /** Returns the latest event time of the table's partitions that answer. */
+    private CompletableFuture<Long> fetchLatestTime(CatalogSnapshot snapshot) {
+        return caller.describePartitions(PartitionCaller.listPartitions(snapshot, tableName), false, endpoint.timeouts().sessionTimeoutNanos())
+                .thenApply(descriptions -> SiteTimes.resolveLatest(descriptions.stream().map(StreamMethods.Description::latest).toList()));
     }
 
     private CompletableFuture<List<TableEntry.Stream>> createWithoutReaders(
             CatalogSnapshot snapshot, TableEntry table, List<PartitionEntry> newPartitions) {
-        return caller.describePartitions(
-                        PartitionCaller.listPartitions(snapshot, tableName),
-                        false,
-                        endpoint.timeouts().sessionTimeoutNanos())
-                .thenCompose(descriptions -> {
-                    long latestTime = SiteTimes.resolveLatest(descriptions.stream()
-                            .map(StreamMethods.Description::latest)
-                            .toList());
-                    List<TableEntry.Stream> created =
+        return fetchLatestTime(snapshot).thenCompose(latestTime -> {
+List<TableEntry.Stream> created =
                             resolveStreams(Timestamps.BEGINNING, latestTime, table.membershipVersion());
                     Transaction transaction = StreamDefinitions.createTableUpdate(
                             snapshot, table, table.membershipVersion(), StreamDefinitions.mergeStreams(table, created));
@@ -143,6 +156,9 @@ public final class StreamCreator {
         private final List<PartitionEntry> newPartitions;
         private final Map<String, TableFence> fencesByTable = new TreeMap<>();
 
+        /** The result of {@link #fetchLatestTime}, once the home partition has not sufficed. */
+        private @Nullable CompletableFuture<Long> tableLatestTime;
+
         FencedAttempt(CatalogSnapshot snapshot, TableReaders readers, List<PartitionEntry> newPartitions) {
             this.snapshot = snapshot;
             this.readers = readers;
@@ -151,66 +167,64 @@ public final class StreamCreator {
         }
 
         /** The partition of the new streams suffices if every matching scan reads an unclosed stream in it. */
-        CompletableFuture<List<TableEntry.Stream>> fenceHomePartition() {
+        CompletableFuture<TableReaders.Constraint> findConstraint(RpcMethod<FenceRequest, FenceResult> method) {
+            fencesByTable.clear();
             String region = streams.getFirst().region();
             PartitionEntry home = snapshot.find(PartitionEntry.KIND, new PartitionId(tableName, region).toString());
             if (home == null
                     || streams.stream().anyMatch(stream -> !stream.region().equals(region))
                     || readers.addsRegion()) {
-                return fenceTables(Set.of(tableName));
+                return fenceReadPartitions(method);
             }
-
-            return commitFence(tableName, List.of(home))
-                    .thenCompose(_ -> computeConstraint())
-                    .thenCompose(constraint -> {
-                        long minStart = Math.max(
-                                constraint.minStart(),
-                                getFence().findOutputLimit(table.streams()).orElse(Timestamps.END));
-                        // Streams that are closed or far ahead give no useful start, and other regions may allow an
-                        // earlier one.
-                        return constraint.unlimitedQueries().isEmpty()
-                                        && !getFence().isImplausible(minStart)
-                                ? resolveFences(minStart, List.of(), Transaction.create())
-                                : fenceTables(Set.of(tableName));
-                    });
+            return requestFences(method, Set.of(tableName), List.of(home)).thenCompose(constraint -> {
+                long minStart = Math.max(constraint.minStart(), getFence().findOutputLimit(table.streams()).orElse(Timestamps.END));
+                // Streams that are closed or far ahead give no useful start, and other regions may allow an earlier one.
+                return constraint.unlimitedQueries().isEmpty() && !getFence().isImplausible(minStart)
+                        ? CompletableFuture.completedFuture(new TableReaders.Constraint(minStart, List.of()))
+                        : fenceReadPartitions(method);
+            });
         }
 
-        private CompletableFuture<List<TableEntry.Stream>> fenceTables(Collection<String> names) {
-            return Futures.collectAll(names.stream()
-                            .map(name -> commitFence(name, PartitionCaller.listPartitions(snapshot, name)))
-                            .toList())
-                    .thenCompose(_ -> computeConstraint())
-                    .thenCompose(this::extendOrResolveFences);
-        }
-
-        private CompletableFuture<List<TableEntry.Stream>> extendOrResolveFences(TableReaders.Constraint constraint) {
-            List<String> otherTables = constraint.unlimitedQueries().stream()
-                    .flatMap(query -> query.plan().scans().stream())
-                    .map(QueryPlan.Scan::table)
-                    .distinct()
-                    .filter(name -> !fencesByTable.containsKey(name))
-                    .toList();
-            if (!otherTables.isEmpty()) {
-                return fenceTables(otherTables);
+        private CompletableFuture<TableReaders.Constraint> fenceReadPartitions(RpcMethod<FenceRequest, FenceResult> method) {
+            if (tableLatestTime == null) {
+                tableLatestTime = fetchLatestTime(snapshot);
             }
-
             // A query retains no rows in a partition until it reads a stream there.
-            Transaction transaction = Transaction.create();
-            transaction.requireUnchanged(snapshot, TrimLimitEntry.KIND, tableName);
-            long latestTime = Math.max(getFence().resolveLatestTime(), TrimLimitEntry.findLimit(snapshot, tableName));
-            return resolveFences(
-                    Math.max(constraint.minStart(), latestTime), constraint.unlimitedQueries(), transaction);
+            long trimLimit = TrimLimitEntry.findLimit(snapshot, tableName);
+            return tableLatestTime.thenCombine(fenceTables(method, Set.of(tableName)), (latestTime, constraint) -> new TableReaders.Constraint(
+                    LongStream.of(latestTime, getFence().resolveLatestTime(), trimLimit).reduce(constraint.minStart(), Math::max),
+                    constraint.unlimitedQueries()));
         }
 
-        private CompletableFuture<List<TableEntry.Stream>> resolveFences(
-                long minStart, List<QueryEntry> endedQueries, Transaction transaction) {
+        /** Fences the partitions of {@code names} that a matching query reads or that get a new stream. */
+        private CompletableFuture<TableReaders.Constraint> fenceTables(RpcMethod<FenceRequest, FenceResult> method, Set<String> names) {
+            Set<PartitionId> ids = new HashSet<>(readers.listPartitions());
+            streams.forEach(stream -> ids.add(new PartitionId(tableName, stream.region())));
+            List<PartitionEntry> partitions = snapshot.list(PartitionEntry.KIND).stream()
+                    .filter(entry -> names.contains(entry.id().table()) && ids.contains(entry.id()))
+                    .toList();
+            return requestFences(method, names, partitions).thenCompose(constraint -> {
+                Set<String> otherTables = constraint.unlimitedQueries().stream()
+                        .flatMap(query -> query.plan().scans().stream())
+                        .map(QueryPlan.Scan::table)
+                        .filter(name -> !fencesByTable.containsKey(name))
+                        .collect(Collectors.toSet());
+                return otherTables.isEmpty() ? CompletableFuture.completedFuture(constraint) : fenceTables(method, otherTables);
+            });
+        }
+
+        CompletableFuture<List<TableEntry.Stream>> resolveFences(TableReaders.Constraint constraint) {
+            Transaction transaction = Transaction.create();
+            if (tableLatestTime != null) {
+                transaction.requireUnchanged(snapshot, TrimLimitEntry.KIND, tableName);
+            }
             long version = table.membershipVersion() + 1;
             List<TableEntry.Stream> existing =
                     StreamDefinitions.mergeStreams(table, getFence().listStreamsWithRows());
             StreamDefinitions.checkNewStreams(
                     endpoint.config(), new TableEntry(table.definition(), version, existing), streams);
             List<TableEntry.Stream> created =
-                    resolveStreams(minStart, getFence().resolveLatestTime(), version);
+                    resolveStreams(constraint.minStart(), getFence().resolveLatestTime(), version);
             for (String name : fencesByTable.keySet()) {
                 TableEntry fenced = snapshot.get(TableEntry.KIND, name);
                 List<TableEntry.Stream> nextStreams = name.equals(tableName)
@@ -223,24 +237,22 @@ public final class StreamCreator {
                         new TableEntry(fenced.definition(), fenced.membershipVersion() + 1, nextStreams));
             }
             readers.listAwaitedTables().forEach(name -> transaction.requireUnchanged(snapshot, TableEntry.KIND, name));
-            for (QueryEntry query : endedQueries) {
+            readers.putEventStreamMarks(snapshot, transaction);
+for (QueryEntry query : constraint.unlimitedQueries()) {
                 transaction.requireUnchanged(snapshot, QueryEntry.KIND, query.name());
                 transaction.put(QueryEntry.KIND, query.name(), readers.markEnded(snapshot, query, fencesByTable));
             }
             return submitCreation(snapshot, transaction, newPartitions, created);
         }
 
-        private CompletableFuture<TableFence> commitFence(String name, List<PartitionEntry> partitions) {
-            long version = snapshot.get(TableEntry.KIND, name).membershipVersion() + 1;
-            fenceVersionsByTable.put(name, version);
-            return caller.commitFences(partitions, version).thenApply(fence -> {
-                fencesByTable.put(name, fence);
-                return fence;
+        private CompletableFuture<TableReaders.Constraint> requestFences(RpcMethod<FenceRequest, FenceResult> method, Set<String> names, List<PartitionEntry> partitions) {
+            if (method.equals(StreamMethods.FENCE)) {
+                names.forEach(name -> fenceVersionsByTable.put(name, snapshot.get(TableEntry.KIND, name).membershipVersion() + 1));
+            }
+            return caller.requestFences(method, snapshot, partitions, PartitionCaller.COMMIT_TIMEOUT_NANOS).thenCompose(fences -> {
+                names.forEach(name -> fencesByTable.put(name, fences.getOrDefault(name, new TableFence(List.of()))));
+                return endpoint.scheduler().offload(() -> readers.computeConstraint(fencesByTable));
             });
-        }
-
-        private CompletableFuture<TableReaders.Constraint> computeConstraint() {
-            return endpoint.scheduler().offload(() -> readers.computeConstraint(fencesByTable));
         }
 
         private TableFence getFence() {

@@ -1,5 +1,6 @@
 package org.australis.ingest.streams;
 
+import org.australis.core.time.Span;
 import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
@@ -24,9 +25,8 @@ public final class StreamMethods {
     public static final RpcMethod<RetentionRequest, Long> GET_RETAINED_FROM =
             new RpcMethod<>("ingest_get_retained_from", RetentionRequest.class, Long.class);
 
-    /** Succeeds where {@link #FENCE} would, but logs nothing. */
-    public static final RpcMethod<PartitionId, Boolean> PROBE_FENCE =
-            new RpcMethod<>("ingest_probe_fence", PartitionId.class, Boolean.class);
+    /** Has the outcome that {@link #FENCE} would have, but logs nothing, and so delays no query. */
+    public static final RpcMethod<FenceRequest, FenceResult> PROBE_FENCE = new RpcMethod<>("ingest_probe_fence", FenceRequest.class, FenceResult.class);
 
     public static final RpcMethod<FenceRequest, FenceResult> FENCE =
             new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
@@ -37,6 +37,11 @@ public final class StreamMethods {
             new RpcMethod<>("ingest_change_state", StateRequest.class, ClosedStreams.class);
     public static final RpcMethod<StateRequest, ClosedStreams> LIST_CLOSED =
             new RpcMethod<>("ingest_list_closed", StateRequest.class, ClosedStreams.class);
+    public static final RpcMethod<StateRequest, Holes> LIST_HOLES = new RpcMethod<>("ingest_list_holes", StateRequest.class, Holes.class);
+
+    /** Abandons the parts of the listed spans that are still absent, so a delayed request affects no later hole. */
+    public static final RpcMethod<Holes, Holes> ABANDON_HOLES = new RpcMethod<>("ingest_abandon_holes", Holes.class, Holes.class);
+
     /** Any holder answers. */
     public static final RpcMethod<PartitionId, Boolean> FORCE_TRUST =
             new RpcMethod<>("ingest_force_trust", PartitionId.class, Boolean.class);
@@ -96,6 +101,9 @@ public final class StreamMethods {
             List<TableEntry.Stream> streams,
             @Nullable StreamState state,
             @Nullable StateVersion version) {}
+
+    /** Spans that are or were absent before the last boundary of a stream. Each requested stream has an entry. */
+    public record Holes(PartitionId id, Map<String, List<Span>> spansByStream) {}
 
     /** The names of the requested streams that are closed. */
     public record ClosedStreams(List<String> names) {}

@@ -22,7 +22,7 @@ public final class TableFence {
     }
 
     /** Returns the value of {@code latest} at the fence. */
-    public long resolveLatestTime() {
+    long resolveLatestTime() {
         return SiteTimes.resolveLatest(resultsByRegion.values().stream()
                 .map(StreamMethods.FenceResult::latest)
                 .toList());
@@ -33,11 +33,22 @@ public final class TableFence {
      * none if those in the fenced partitions are all closed. One unclosed stream suffices, so a stream that is ahead does
      * not count beside another.
      */
-    public OptionalLong findOutputLimit(List<TableEntry.Stream> streams) {
+    OptionalLong findOutputLimit(List<TableEntry.Stream> streams) {
         return selectFencedStreams(streams)
                 .filter(stream -> !stream.closed())
                 .mapToLong(StreamMethods.FencedStream::limit)
                 .min();
+    }
+
+    boolean coversStreams(List<TableEntry.Stream> streams) {
+        return streams.stream().allMatch(stream -> resultsByRegion.containsKey(stream.region()));
+    }
+
+    /** Returns a time at or after every finite boundary that a consumer of the closed {@code streams} can have read. */
+    long findLastBoundary(List<TableEntry.Stream> streams) {
+        return selectFencedStreams(streams)
+                .mapToLong(StreamMethods.FencedStream::limit)
+                .reduce(Timestamps.BEGINNING, Math::max);
     }
 
     /** Returns a time after every row that {@code streams} have in the fenced partitions. */

@@ -1,5 +1,8 @@
 package org.australis.ingest.streams;
 
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.PlanCheckEntry;
+import org.australis.catalog.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,17 +36,21 @@ final class TableReaders {
     record Constraint(long minStart, List<QueryEntry> unlimitedQueries) {}
 
     /** A scan that matches new streams in {@code regions}. */
-    private record Match(QueryEntry query, QueryStreams streams, int scan, Set<String> regions) {
-        boolean hasEnded() {
-            return query.scans().get(scan).lastMembershipVersion() != Long.MAX_VALUE;
+    private record Match(FencedQuery reader, int scan, Set<String> regions) {
+        QueryEntry getQuery() {
+            return reader.query();
         }
 
-        boolean readsVersions(int scanIndex) {
-            return query.plan().readsVersions(new QueryPlan.StageInput(true, scanIndex));
+        boolean awaitsFirstStream() {
+            return reader.streams().awaitsFirstStream();
+        }
+
+        boolean hasEnded() {
+            return getQuery().scans().get(scan).lastMembershipVersion() != Long.MAX_VALUE;
         }
 
         List<TableEntry.Stream> listStreamsInRegions() {
-            return streams.scans().get(scan).streams().stream()
+            return reader.streams().scans().get(scan).streams().stream()
                     .filter(stream -> regions.contains(stream.region()))
                     .toList();
         }
@@ -51,10 +58,12 @@ final class TableReaders {
 
     private final String table;
     private final List<Match> matches;
+ private final Set<PartitionId> partitions;
 
     private TableReaders(String table, List<Match> matches) {
         this.table = table;
         this.matches = matches;
+ partitions = matches.stream().flatMap(match -> match.reader().listPartitions().stream()).collect(Collectors.toSet());
     }
 
     /** Returns the queries that scan {@code table} and may still compute output. */
@@ -81,7 +90,7 @@ final class TableReaders {
                             .map(NewStream::region)
                             .collect(Collectors.toSet());
                     if (!regions.isEmpty()) {
-                        matches.add(new Match(query, streams, scan, regions));
+                        matches.add(new Match(new FencedQuery(snapshot, query, streams), scan, regions));
                     }
                 }
             }
@@ -92,7 +101,7 @@ final class TableReaders {
     /** Returns {@code query} with no stream created after {@code snapshot} in the scans whose streams are all closed. */
     QueryEntry markEnded(CatalogSnapshot snapshot, QueryEntry query, Map<String, TableFence> fencesByTable) {
         Match match = matches.stream()
-                .filter(candidate -> candidate.query().name().equals(query.name()))
+                .filter(candidate -> candidate.getQuery().name().equals(query.name()))
                 .findFirst()
                 .orElseThrow();
         List<QueryEntry.ScanAssignment> assignments = new ArrayList<>();
@@ -101,13 +110,30 @@ final class TableReaders {
             TableEntry scannedTable =
                     snapshot.get(TableEntry.KIND, query.plan().scans().get(scan).table());
             assignments.add(
-                    findScanLimit(match, scan, fencesByTable).isPresent()
+                    match.reader().findScanLimit(scan, fencesByTable).isPresent()
                             ? assignment
                             : new QueryEntry.ScanAssignment(
                                     assignment.deadlineNanos(),
                                     Math.min(assignment.lastMembershipVersion(), scannedTable.membershipVersion())));
         }
         return query.withScans(assignments);
+    }
+
+    /** Records that the stable output of each query which reads a new event stream precedes that stream. */
+    void putEventStreamMarks(CatalogSnapshot snapshot, Transaction transaction) {
+        for (Match match : matches) {
+            PlanCheckEntry check = PlanCheckEntry.find(snapshot, match.getQuery());
+            if (check != null && !check.awaitsEventStream() && !match.hasEnded() && !match.reader().readsVersions(match.scan())) {
+                String name = PlanCheckEntry.formatName(match.getQuery());
+                transaction.requireUnchanged(snapshot, PlanCheckEntry.KIND, name);
+                transaction.put(PlanCheckEntry.KIND, name, check.markAwaitingEventStream());
+            }
+        }
+    }
+
+    /** Returns the partitions in which a matching query reads a stream. */
+    Set<PartitionId> listPartitions() {
+        return partitions;
     }
 
     /** Returns whether a scan that will read a new stream has no stream yet in the regions of those that it matches. */
@@ -120,8 +146,8 @@ final class TableReaders {
     /** Returns the tables in which a new stream could start the stable output of a matching query that has none yet. */
     List<String> listAwaitedTables() {
         return matches.stream()
-                .filter(match -> match.streams().awaitsFirstStream())
-                .flatMap(match -> match.query().plan().scans().stream())
+                .filter(Match::awaitsFirstStream)
+                .flatMap(match -> match.getQuery().plan().scans().stream())
                 .map(QueryPlan.Scan::table)
                 .distinct()
                 .toList();
@@ -131,13 +157,13 @@ final class TableReaders {
         long minStart = Timestamps.BEGINNING;
         Map<Long, QueryEntry> unlimitedQueries = new TreeMap<>();
         for (Match match : matches) {
-            if (match.streams().awaitsFirstStream() && !match.hasEnded()) {
+            if (match.awaitsFirstStream() && !match.hasEnded()) {
                 continue;
             }
 
             OptionalLong limit = match.hasEnded() ? OptionalLong.empty() : findQueryLimit(match, fencesByTable);
             if (limit.isEmpty() && !match.hasEnded()) {
-                unlimitedQueries.put(match.query().id(), match.query());
+                unlimitedQueries.put(match.getQuery().id(), match.getQuery());
             }
             // An ended query ignores new streams by reading their partitions only up to their start.
             minStart = Math.max(
@@ -148,37 +174,21 @@ final class TableReaders {
         return new Constraint(minStart, List.copyOf(unlimitedQueries.values()));
     }
 
-    /**
-     * Every stage that reads a scan waits for all scans of its query, so any of them can limit it. If only versions that are
-     * ahead of the clock do, the query cannot read current events any more, and ends instead of delaying their stream.
-     */
     private static OptionalLong findQueryLimit(Match match, Map<String, TableFence> fencesByTable) {
-        OptionalLong ownLimit = findScanLimit(match, match.scan(), fencesByTable);
-        return ownLimit.isPresent()
-                ? ownLimit
-                : IntStream.range(0, match.query().scans().size())
-                        .boxed()
-                        .flatMapToLong(scan -> findScanLimit(match, scan, fencesByTable).stream()
-                                .filter(limit -> match.readsVersions(match.scan())
-                                        || !match.readsVersions(scan)
-                                        || fencesByTable.values().stream()
-                                                .noneMatch(fence -> fence.isAheadOfClock(limit))))
-                        .min();
-    }
-
-    private static OptionalLong findScanLimit(Match match, int scan, Map<String, TableFence> fencesByTable) {
-        QueryEntry query = match.query();
-        TableFence fence = fencesByTable.get(query.plan().scans().get(scan).table());
-        if (fence == null) {
-            return OptionalLong.empty();
+        FencedQuery reader = match.reader();
+        OptionalLong ownLimit = reader.findScanLimit(match.scan(), fencesByTable);
+        if (ownLimit.isPresent()) {
+            return ownLimit;
         }
-
-        OptionalLong limit =
-                fence.findOutputLimit(match.streams().scans().get(scan).streams());
         // A temporal join reads its versions up to the start of its other input without waiting for that input.
-        long inputStart = query.computeInputStart(new QueryPlan.StageInput(true, scan));
-        return limit.isPresent() && inputStart > query.computeInputStart(new QueryPlan.StageInput(true, match.scan()))
-                ? OptionalLong.of(Math.max(limit.getAsLong(), inputStart))
-                : limit;
+        QueryEntry query = match.getQuery();
+        long ownStart = query.computeInputStart(new QueryPlan.StageInput(true, match.scan()));
+        long laterStart = IntStream.range(0, query.scans().size())
+                .mapToLong(scan -> query.computeInputStart(new QueryPlan.StageInput(true, scan)))
+                .filter(start -> start > ownStart)
+                .reduce(Timestamps.BEGINNING, Math::max);
+        return reader.findOutputLimit(fencesByTable).stream()
+                .map(limit -> Math.max(limit, laterStart))
+                .findFirst();
     }
 }

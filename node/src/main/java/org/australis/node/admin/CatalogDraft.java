@@ -80,7 +80,7 @@ final class CatalogDraft implements SqlCatalog {
         putCompanionEntry(
                 PlanCheckEntry.KIND,
                 PlanCheckEntry.formatName(version),
-                new PlanCheckEntry(QueryPlanner.VERSION, "", false));
+                new PlanCheckEntry(QueryPlanner.VERSION, "", false, true));
     }
 
     void deleteEntry(CatalogKind<?> kind, String name) {

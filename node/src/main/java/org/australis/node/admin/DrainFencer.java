@@ -30,7 +30,7 @@ public final class DrainFencer {
     private final Scheduler scheduler;
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
-    private final PartitionCaller caller;
+    private final Endpoint endpoint;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private int roundCount;
     private boolean isRunning;
@@ -39,7 +39,7 @@ public final class DrainFencer {
         this.catalog = catalog;
         scheduler = endpoint.scheduler();
         committer = new DraftCommitter(catalog, scheduler);
-        caller = new PartitionCaller(endpoint, catalog);
+        this.endpoint = endpoint;
     }
 
     /** Starts the fencer. Every voter runs one. */
@@ -48,32 +48,26 @@ public final class DrainFencer {
         runRound();
     }
 
-    /** One round serves all pending versions that read the same tables. */
+    /** One round serves all pending versions whose partitions answer. */
     private void runRound() {
-        if (isRunning) {
-            return;
-        }
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        List<List<String>> tableLists = listPendingVersions(snapshot).stream()
-                .map(version -> QueryFence.listTableNames(snapshot, version))
-                .distinct()
-                .toList();
-        if (tableLists.isEmpty()) {
+        List<QueryEntry> versions = isRunning ? List.of() : listPendingVersions(snapshot);
+        if (versions.isEmpty()) {
             return;
         }
         isRunning = true;
-        List<String> tableNames = tableLists.get(Math.floorMod(roundCount++, tableLists.size()));
         Futures.addCallbacks(
-                QueryFence.probePartitions(caller, snapshot, tableNames)
-                        .thenCompose(isReachable -> isReachable
-                                ? committer.commitDraft(draft -> fenceVersions(draft, tableNames))
-                                : CompletableFuture.completedFuture(false)),
+                QueryFence.selectReachableVersions(endpoint, catalog, snapshot, versions)
+                        .thenApply(reachable -> reachable.stream().map(QueryEntry::id).toList())
+                        .thenCompose(ids -> ids.isEmpty()
+                                ? CompletableFuture.completedFuture(false)
+                                : committer.commitDraft(draft -> fenceVersions(draft, ids))),
                 _ -> {
                     backoffNanos = MIN_BACKOFF_NANOS;
                     scheduler.schedule(PROBE_PERIOD_NANOS, this::finishRound);
                 },
                 error -> {
-                    LOG.warn("Cannot fence the dropped queries of {}: {}", tableNames, error.getMessage());
+                    LOG.warn("Cannot fence the dropped queries: {}", error.getMessage());
                     scheduler.schedule(backoffNanos, this::finishRound);
                     backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
                 });
@@ -84,16 +78,15 @@ public final class DrainFencer {
         runRound();
     }
 
-    private CompletableFuture<Boolean> fenceVersions(CatalogDraft draft, List<String> tableNames) {
+    private CompletableFuture<Boolean> fenceVersions(CatalogDraft draft, List<Long> versionIds) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         List<QueryEntry> versions = listPendingVersions(snapshot).stream()
-                .filter(version -> QueryFence.listTableNames(snapshot, version).equals(tableNames))
+                .filter(version -> versionIds.contains(version.id()))
                 .toList();
         if (versions.isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }
-        return QueryFence.commitFence(caller, snapshot, versions)
-                .thenCompose(fence -> scheduler.offload(() -> {
+        return QueryFence.editAtFence(endpoint, catalog, draft, versions, fence -> {
                     for (QueryEntry version : versions) {
                         DrainEntry drain = Objects.requireNonNull(DrainEntry.find(snapshot, version));
                         long limit = computeDrainEnd(snapshot, version, fence);
@@ -102,23 +95,16 @@ public final class DrainFencer {
                                 drain.toName(),
                                 drain.withFinalEnd(Math.max(drain.end(), Math.min(limit, drain.resolveMaxEnd()))));
                     }
-                    fence.putResolution(draft);
-                    return true;
-                }))
-                .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, versions, error));
+                    return true; });
     }
 
-    /** A replaced version covers all input before {@code fence}, so that it leaves no gap before the output of its successor. */
-    private static long computeDrainEnd(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
+    /** The end needs no further input, so the drain finishes although a source stays down. */
+private static long computeDrainEnd(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
         if (QueryFence.hasEmptyScan(snapshot, version)) {
             return Timestamps.BEGINNING;
         }
-        long outputLimit = fence.findOutputLimit(snapshot, version).orElse(Timestamps.END);
-        long boundary = version.span().to();
-        return boundary == Timestamps.END
-                ? outputLimit
-                : Math.min(boundary, Math.max(outputLimit, fence.computeBoundary(snapshot, version)));
-    }
+        return Math.min(version.span().to(), fence.findOutputLimit(snapshot, version).orElse(Timestamps.END));
+}
 
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
         return snapshot.list(QueryEntry.KIND).stream()

@@ -36,7 +36,7 @@ final class HoleDiagnosis {
                                     first.name(),
                                     (int) streamCount,
                                     first.listHoles().getFirst())
-                            + "; resend it with ingest --resume, or abandon it with PAUSE and RESUME");
+                            + "; resend it with ingest --resume, or abandon it with ALTER STREAM ... ABANDON HOLES");
         });
     }
 

@@ -73,7 +73,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement, long boun
     }
 
     PlanCheckEntry toEntry() {
-        return new PlanCheckEntry(QueryPlanner.VERSION, problem, replacement != null);
+        return new PlanCheckEntry(QueryPlanner.VERSION, problem, replacement != null, false);
     }
 
     /** Returns whether a scan ignores new streams although the query has not ended, which only earlier releases caused. */

@@ -36,7 +36,8 @@ public final class PlanUpgrader {
     /** A fence that cannot commit delays the stable output of other queries. */
     private static final long RETRY_DELAY_NANOS = 60 * Timestamps.SECOND;
 
-    private final Scheduler scheduler;
+    private final Endpoint endpoint;
+private final Scheduler scheduler;
     private final ReplicatedCatalog catalog;
     private final BooleanSupplier isLeader;
     private final DraftCommitter committer;
@@ -51,7 +52,8 @@ public final class PlanUpgrader {
             ReplicatedCatalog catalog,
             BooleanSupplier isLeader,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
-        this.catalog = catalog;
+        this.endpoint = endpoint;
+this.catalog = catalog;
         this.isLeader = isLeader;
         this.statusFetcher = statusFetcher;
         scheduler = endpoint.scheduler();
@@ -127,8 +129,7 @@ public final class PlanUpgrader {
         if (nodes.hasDuplicateState(draft.getSnapshot()) || hasPendingShorterUpgrade(draft.getSnapshot(), query)) {
             return CompletableFuture.completedFuture(false);
         }
-        return replacer.canCommitFence(draft.getSnapshot(), query)
-                .thenCompose(canCommit -> canCommit
+        return QueryFence.selectReachableVersions(endpoint, catalog, draft.getSnapshot(), List.of(query)).thenCompose(reachable -> !reachable.isEmpty()
                         ? scheduler
                                 .offload(() -> checkPlan(draft, query, nodes))
                                 .thenCompose(comparison -> replacePlan(draft, query, comparison))

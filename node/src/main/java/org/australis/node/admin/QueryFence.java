@@ -1,5 +1,12 @@
 package org.australis.node.admin;
 
+import java.util.stream.Collectors;
+import org.australis.transport.Endpoint;
+import org.australis.ingest.streams.FencedQuery;
+import java.util.function.Function;
+import java.util.Optional;
+import org.australis.catalog.metadata.PartitionId;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,56 +30,60 @@ import org.australis.ingest.streams.StreamMethods;
 import org.australis.ingest.streams.TableFence;
 
 /**
- * A fence in every partition of a query's tables. A replica passes it only with a catalog that has resolved it, so the
+ * A fence in every partition that some versions of queries read. A replica passes it only with a catalog that has resolved it, so the
  * transaction that resolves it can end the query's output at or after {@link #computeBoundary}.
- *
- * @param tables the entries that resolve the fence
  */
-record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable) {
-    /** If the caller does not resolve the fence, the primaries do so after a timeout. */
-    static CompletableFuture<QueryFence> commitFence(
-            PartitionCaller caller, CatalogSnapshot snapshot, List<QueryEntry> versions) {
+record QueryFence(Map<String, TableFence> fencesByTable) {
+    /**
+     * Fences {@code versions}, runs {@code editor} outside the event loop, and resolves the fence in {@code draft}. It logs no fence
+     * unless all partitions have answered a probe. If the draft is not committed, the primaries resolve the fence after a timeout.
+     */
+    static <T> CompletableFuture<T> editAtFence(
+            Endpoint endpoint, Catalog catalog, CatalogDraft draft, List<QueryEntry> versions, Function<QueryFence, T> editor) {
+        PartitionCaller caller = new PartitionCaller(endpoint, catalog);
+        CatalogSnapshot snapshot = draft.getSnapshot();
         List<TableEntry> tables = listResolvedTables(snapshot, versions);
-        return Futures.collectAll(tables.stream()
-                        .map(table ->
-                                caller.commitFences(snapshot, table.definition().name(), table.membershipVersion()))
-                        .toList())
-                .thenApply(fencesByTable -> {
-                    Map<String, TableFence> fences = new TreeMap<>();
-                    for (int index = 0; index < tables.size(); index++) {
-                        fences.put(tables.get(index).definition().name(), fencesByTable.get(index));
-                    }
-                    return new QueryFence(tables, fences);
-                });
+        long timeoutNanos = PartitionCaller.COMMIT_TIMEOUT_NANOS;
+        return endpoint.scheduler()
+                .offload(() -> listPartitions(snapshot, versions))
+                .thenCompose(partitions -> caller.requestFences(StreamMethods.PROBE_FENCE, snapshot, partitions, timeoutNanos).thenApply(_ -> partitions))
+                .thenCompose(partitions -> caller.requestFences(StreamMethods.FENCE, snapshot, partitions, timeoutNanos)
+                        .thenCompose(fences -> endpoint.scheduler().offload(() -> {
+                            T result = editor.apply(new QueryFence(fences));
+                            tables.forEach(table -> draft.putEntry(TableEntry.KIND, table.definition().name(), table));
+                            return result;
+                        }))
+                        .exceptionallyCompose(error -> abandonFence(catalog, snapshot, tables, error)));
     }
 
-    /** Returns whether each partition of the tables has a primary that answers and commits. */
-    static CompletableFuture<Boolean> probePartitions(
-            PartitionCaller caller, CatalogSnapshot snapshot, List<String> tableNames) {
-        List<PartitionEntry> partitions = snapshot.list(PartitionEntry.KIND).stream()
-                .filter(partition -> tableNames.contains(partition.id().table()))
-                .toList();
-        return Futures.collectAll(partitions.stream()
-                        .map(partition -> caller.call(
-                                partition.id(), StreamMethods.PROBE_FENCE, partition.id(), NodeProbe.TIMEOUT_NANOS))
-                        .toList())
-                .handle((_, error) -> error == null);
+    /** Returns the partitions that {@code versions} read. It compiles their conditions, and so belongs outside the event loop. */
+    static List<PartitionEntry> listPartitions(CatalogSnapshot snapshot, List<QueryEntry> versions) {
+        Set<PartitionId> ids = versions.stream()
+                .flatMap(version -> FencedQuery.create(snapshot, version).listPartitions().stream())
+                .collect(Collectors.toSet());
+        return snapshot.list(PartitionEntry.KIND).stream().filter(partition -> ids.contains(partition.id())).toList();
     }
 
-    static List<String> listTableNames(CatalogSnapshot snapshot, QueryEntry version) {
-        return QueryFence.listResolvedTables(snapshot, List.of(version)).stream()
-                .map(table -> table.definition().name())
-                .sorted()
-                .toList();
+    /** Returns those of {@code versions} whose partitions can all commit a fence now. */
+    static CompletableFuture<List<QueryEntry>> selectReachableVersions(Endpoint endpoint, Catalog catalog, CatalogSnapshot snapshot, List<QueryEntry> versions) {
+        PartitionCaller caller = new PartitionCaller(endpoint, catalog);
+        return endpoint.scheduler()
+                .offload(() -> listPartitions(snapshot, versions))
+                .thenCompose(partitions -> Futures.collectAll(partitions.stream()
+                        .map(partition -> caller.requestFences(StreamMethods.PROBE_FENCE, snapshot, List.of(partition), NodeProbe.TIMEOUT_NANOS)
+                                .handle((_, error) -> Optional.of(partition).filter(_ -> error == null)))
+                        .toList()))
+                .thenApply(results -> results.stream().flatMap(Optional::stream).toList())
+                .thenCompose(reachable -> endpoint.scheduler().offload(() -> versions.stream()
+                        .filter(version -> reachable.containsAll(listPartitions(snapshot, List.of(version))))
+                        .toList()));
     }
 
-    /** Returns the fenced tables at their next membership version. A dropped query may be limited only by a temporal join's versions. */
+    /** Returns the tables of {@code versions} at their next membership version. */
     private static List<TableEntry> listResolvedTables(CatalogSnapshot snapshot, List<QueryEntry> versions) {
         return versions.stream()
-                .flatMap(query -> (query.dropped()
-                                ? IntStream.range(0, query.scans().size())
-                                : streamFencedScans(query))
-                        .mapToObj(scan -> query.plan().scans().get(scan).table()))
+                .flatMap(query -> query.plan().scans().stream())
+                .map(QueryPlan.Scan::table)
                 .distinct()
                 .map(name -> snapshot.get(TableEntry.KIND, name))
                 .map(table -> new TableEntry(table.definition(), table.membershipVersion() + 1, table.streams()))
@@ -89,24 +100,21 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
         return findOutputLimit(snapshot, query).isPresent();
     }
 
-    /** Returns the latest time of the tables, or a later one that the query's stable output may have reached. */
+    /** Returns the latest time of the fenced partitions, or a later one that the query's stable output may have reached. */
     long computeBoundary(CatalogSnapshot snapshot, QueryEntry query) {
-        long outputLimit = findOutputLimit(snapshot, query).orElse(Timestamps.BEGINNING);
-        return streamFencedScans(query)
-                .mapToLong(scan -> getFence(query, scan).resolveLatestTime())
-                .reduce(outputLimit, Math::max);
+        FencedQuery fenced = FencedQuery.create(snapshot, query);
+        return Math.max(fenced.resolveLatestTime(fencesByTable), fenced.findOutputLimit(fencesByTable).orElse(Timestamps.BEGINNING));
     }
 
-    void putResolution(CatalogDraft draft) {
-        tables.forEach(
-                table -> draft.putEntry(TableEntry.KIND, table.definition().name(), table));
+    /** Returns the time that the query's stable output cannot have passed, or none if all of its streams are closed. */
+    OptionalLong findOutputLimit(CatalogSnapshot snapshot, QueryEntry query) {
+        return FencedQuery.create(snapshot, query).findOutputLimit(fencesByTable);
     }
 
     /** Resolves the fence without any other change, and then fails with {@code error}. */
-    static <T> CompletableFuture<T> abandonFence(
-            Catalog catalog, CatalogSnapshot snapshot, List<QueryEntry> versions, Throwable error) {
+    private static <T> CompletableFuture<T> abandonFence(Catalog catalog, CatalogSnapshot snapshot, List<TableEntry> tables, Throwable error) {
         Transaction transaction = Transaction.create();
-        for (TableEntry table : listResolvedTables(snapshot, versions)) {
+        for (TableEntry table : tables) {
             transaction.requireUnchanged(
                     snapshot, TableEntry.KIND, table.definition().name());
             transaction.put(TableEntry.KIND, table.definition().name(), table);
@@ -116,33 +124,4 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
         });
     }
 
-    private TableFence getFence(QueryEntry query, int scan) {
-        return Objects.requireNonNull(
-                fencesByTable.get(query.plan().scans().get(scan).table()));
     }
-
-    /** The right side of a temporal join can be dated far ahead, and the left side limits the output without it. */
-    private static IntStream streamFencedScans(QueryEntry query) {
-        return IntStream.range(0, query.scans().size())
-                .filter(scan -> !query.plan().readsVersions(new QueryPlan.StageInput(true, scan)));
-    }
-
-    /** Returns the time that the query's stable output cannot have passed, or none if all of its streams are closed. */
-    OptionalLong findOutputLimit(CatalogSnapshot snapshot, QueryEntry query) {
-        OptionalLong limit = findOutputLimit(snapshot, query, streamFencedScans(query));
-        return limit.isEmpty() && query.dropped()
-                ? findOutputLimit(
-                        snapshot, query, IntStream.range(0, query.scans().size()))
-                : limit;
-    }
-
-    private OptionalLong findOutputLimit(CatalogSnapshot snapshot, QueryEntry query, IntStream scans) {
-        QueryStreams streams = QueryStreams.find(snapshot, query);
-        return scans.boxed()
-                .flatMapToLong(
-                        scan -> getFence(query, scan)
-                                .findOutputLimit(streams.scans().get(scan).streams())
-                                .stream())
-                .min();
-    }
-}

@@ -37,7 +37,7 @@ final class QueryReplacer {
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
-    private final PartitionCaller caller;
+    
     private final ExpiredInput expiredInput;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
 
@@ -49,11 +49,10 @@ final class QueryReplacer {
         this.statusFetcher = statusFetcher;
         this.endpoint = endpoint;
         this.catalog = catalog;
-        this.caller = new PartitionCaller(endpoint, catalog);
-        this.expiredInput = new ExpiredInput(endpoint.scheduler(), catalog, caller);
+        this.expiredInput = new ExpiredInput(endpoint.scheduler(), catalog, new PartitionCaller(endpoint, catalog));
     }
 
-    /** Returns the statement's message. Planning comes first, since a fence delays all stable output of its tables. */
+    /** Returns the statement's message. Planning comes first, since a fence delays the stable output of all readers of its partitions. */
     CompletableFuture<String> replaceQuery(
             Statement.CreateQuery statement, QueryEntry oldVersion, CatalogDraft draft, Set<String> unreachableNodes) {
 
@@ -189,15 +188,9 @@ final class QueryReplacer {
                         .map(scan -> new QueryEntry.ScanAssignment(scan.deadlineNanos(), Long.MAX_VALUE))
                         .toList(),
                 oldVersion.stages());
-        return editAtFence(
-                draft,
+        return QueryFence.editAtFence(endpoint, catalog, draft,
                 List.of(oldVersion),
                 fence -> putVersionsAtFence(draft, oldVersion, candidate, fence, boundaryDelayNanos));
-    }
-
-    /** Returns whether every partition that the replacement of {@code version} fences can commit. */
-    CompletableFuture<Boolean> canCommitFence(CatalogSnapshot snapshot, QueryEntry version) {
-        return QueryFence.probePartitions(caller, snapshot, QueryFence.listTableNames(snapshot, version));
     }
 
     /**
@@ -325,27 +318,10 @@ final class QueryReplacer {
             return endpoint.scheduler()
                     .offload(() -> VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd));
         }
-        return editAtFence(
-                draft,
+        return QueryFence.editAtFence(endpoint, catalog, draft,
                 fencedVersions,
                 fence -> putVersionsAfterCancellation(
                         draft, oldVersion, candidate, fence, recordEnd, mayCancel, hasContinuation));
-    }
-
-    /** Fences the tables of {@code fencedVersions}, and resolves the fence in {@code draft}. {@code editor} returns the boundary. */
-    private CompletableFuture<Long> editAtFence(
-            CatalogDraft draft, List<QueryEntry> fencedVersions, ToLongFunction<QueryFence> editor) {
-        CatalogSnapshot snapshot = draft.getSnapshot();
-        fencedVersions.stream()
-                .flatMap(version -> version.plan().scans().stream())
-                .forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
-        return QueryFence.commitFence(caller, snapshot, fencedVersions)
-                .thenCompose(fence -> endpoint.scheduler().offload(() -> {
-                    long boundary = editor.applyAsLong(fence);
-                    fence.putResolution(draft);
-                    return boundary;
-                }))
-                .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, fencedVersions, error));
     }
 
     private static long putVersionsAfterCancellation(

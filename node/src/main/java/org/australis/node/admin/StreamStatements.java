@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.core.time.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -125,6 +126,14 @@ final class StreamStatements {
         getStreamTable(first.table(), first.position(), snapshot);
         List<String> names =
                 statements.stream().map(Statement.AlterStream::name).toList();
+        if (first.action() == Statement.StreamAction.ABANDON_HOLES) {
+            return locateFailure(statements, streams.abandonHoles(Map.of(first.table(), names)))
+                    .thenApply(partitions -> names.stream()
+                            .map(name -> describeAbandonedSpans("stream '" + name + "'", partitions.stream()
+                                    .flatMap(holes -> holes.spansByStream().getOrDefault(name, List.of()).stream())
+                                    .toList()))
+                            .toList());
+        }
         StreamState state = convertAction(first.action());
         return locateFailure(
                         statements,
@@ -142,7 +151,6 @@ final class StreamStatements {
         if (statement.table() != null) {
             getStreamTable(statement.table(), statement.position(), snapshot);
         }
-        StreamState state = convertAction(statement.action());
         Map<String, List<String>> namesByTable = listSiteStreams(snapshot, statement);
         if (namesByTable.isEmpty()) {
             throw statement
@@ -150,6 +158,14 @@ final class StreamStatements {
                     .createError(
                             AustralisException.Code.NOT_FOUND, "no stream has the site '" + statement.site() + "'");
         }
+        if (statement.action() == Statement.StreamAction.ABANDON_HOLES) {
+            return locateFailure(List.of(statement), streams.abandonHoles(namesByTable))
+                    .thenApply(partitions -> List.of(describeAbandonedSpans("site '" + statement.site() + "'", partitions.stream()
+                            .flatMap(holes -> holes.spansByStream().values().stream())
+                            .flatMap(List::stream)
+                            .toList())));
+        }
+        StreamState state = convertAction(statement.action());
         return locateFailure(List.of(statement), streams.changeSiteState(namesByTable, state))
                 .thenApply(closedNames -> {
                     int unclosedCount =
@@ -207,7 +223,17 @@ final class StreamStatements {
             case PAUSE -> StreamState.PAUSED;
             case RESUME -> StreamState.ACTIVE;
             case CLOSE -> StreamState.CLOSED;
+case ABANDON_HOLES -> throw new IllegalArgumentException(action + " changes no state");
         };
+    }
+
+    private static StatementResult describeAbandonedSpans(String subject, List<Span> spans) {
+        if (spans.isEmpty()) {
+            return StatementResults.createMessage(subject + " has no hole");
+        }
+        return StatementResults.createMessage("abandoned " + spans.size() + (spans.size() == 1 ? " hole" : " holes") + " of " + subject
+                + " between " + Timestamps.format(spans.stream().mapToLong(Span::from).min().orElseThrow())
+                + " and " + Timestamps.format(spans.stream().mapToLong(Span::to).max().orElseThrow()));
     }
 
     private static String formatState(StreamState state) {

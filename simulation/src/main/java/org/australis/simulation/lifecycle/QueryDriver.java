@@ -33,6 +33,9 @@ final class QueryDriver {
     private final List<RecordSubscriber> subscribers = new ArrayList<>();
     private long start = Timestamps.END;
     private long dropRequestTime = Timestamps.END;
+    /** Up to this time, the input of all versions was acknowledged when DROP was first sent. */
+    private long inputFrontierAtDrop = Timestamps.END;
+
     private int replacementCount;
     private String lastFailure = "";
     private boolean isCreated;
@@ -59,6 +62,10 @@ final class QueryDriver {
 
     boolean isDropped() {
         return dropRequestTime != Timestamps.END;
+    }
+
+    boolean haveSubscriptionsEnded() {
+        return isDropped() && subscribers.stream().allMatch(RecordSubscriber::hasEnded);
     }
 
     long getStart() {
@@ -121,11 +128,15 @@ final class QueryDriver {
         }
     }
 
-    void dropQuery() {
+    void dropQuery(List<StreamDriver> streams) {
         if (!isCreated || isPurged) {
             return;
         }
 
+        inputFrontierAtDrop = streams.stream()
+                .filter(stream -> versionsByNumber.values().stream().anyMatch(version -> version.shape().matches(stream)))
+                .mapToLong(StreamDriver::findAcknowledgedFrontier)
+                .reduce(inputFrontierAtDrop, Math::min);
         dropRequestTime = Math.min(dropRequestTime, context.world().getTime());
         isPurged = context.random().nextInt(5) == 0
                 && versionsByNumber.values().stream().allMatch(QueryVersion::isConfirmed);
@@ -231,14 +242,14 @@ final class QueryDriver {
                 && subscriber.getFrontier() < computeExpiryTime();
     }
 
-    /** A version that is dropped before its boundary, or fails before it, leaves a gap. {@link #checkRecord} requires that nothing delivered is in it. */
+    /** A version that is dropped before its input reaches its boundary, or fails before it, leaves a gap. {@link #checkRecord} requires that nothing delivered is in it. */
     private boolean hasReachedDrop(RecordSubscriber subscriber) {
         String failure = subscriber.getFailure();
         return isDropped()
                 && (failure.contains("was dropped")
                         || (mayFail && failure.contains("has a gap"))
                         || (failure.contains("stopped before")
-                                && subscriber.findGapEnd() > context.eventTimeOrigin() + dropRequestTime));
+                                && (subscriber.findGapEnd() > context.eventTimeOrigin() + dropRequestTime || Math.max(start, subscriber.getFrontier()) >= inputFrontierAtDrop)));
     }
 
     private boolean hasUnavoidableGap(RecordSubscriber subscriber) {

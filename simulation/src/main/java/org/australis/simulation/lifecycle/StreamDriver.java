@@ -1,5 +1,7 @@
 package org.australis.simulation.lifecycle;
 
+import java.util.function.BooleanSupplier;
+import org.australis.core.time.SpanSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,7 +36,9 @@ final class StreamDriver implements StreamHistory {
     private final int id;
     private final List<Long> acknowledgedSeconds = new ArrayList<>();
     private final List<Long> uncertainSeconds = new ArrayList<>();
-    private @Nullable SourceSender sender;
+    private final SpanSet acknowledgedSpans = new SpanSet();
+private BooleanSupplier isSourceUp = () -> true;
+private @Nullable SourceSender sender;
     private long boundary = Timestamps.BEGINNING;
     private long nextSecond;
     private long silenceEnd;
@@ -147,6 +151,25 @@ final class StreamDriver implements StreamHistory {
         silenceEnd = context.world().getTime() + durationNanos;
     }
 
+    void suspendSourceUntil(BooleanSupplier condition) {
+        context.logEvent("silence of " + this + " until a condition holds");
+        isSourceUp = condition;
+    }
+
+    /** Leaves a hole, and abandons it before or after its segment arrives. */
+    void abandonNextSegment() {
+        if (sender != null) {
+            mayHaveAbandonedSpan = true;
+            delayNextSegment(context.drawDurationNanos());
+            context.world().schedule(context.drawDurationNanos(), () -> context.statements().runStatement(() -> drawAlterStatement("ABANDON HOLES"), _ -> {}));
+        }
+    }
+
+    /** Returns the end of the acknowledged prefix, or {@code Timestamps.END} before CREATE STREAM is sent. */
+    long findAcknowledgedFrontier() {
+        return requestTime == Timestamps.END ? Timestamps.END : acknowledgedSpans.findContiguousEnd(Timestamps.BEGINNING);
+    }
+
     /** Replaces the sender. The new one sends the segments that had no outcome. */
     void restartSource() {
         if (sender != null) {
@@ -220,8 +243,7 @@ final class StreamDriver implements StreamHistory {
             return;
         }
 
-        while (context.world().getTime() >= silenceEnd
-                && nextSecond < (context.getEventTime() + clockLeadNanos) / Timestamps.SECOND) {
+        while (context.world().getTime() >= silenceEnd && isSourceUp.getAsBoolean() && nextSecond < (context.getEventTime() + clockLeadNanos) / Timestamps.SECOND) {
             long second = nextSecond++;
             scheduleSegment(nextDelayNanos, new Span(boundary, nextSecond * Timestamps.SECOND), second, nextRowCount);
             nextDelayNanos = 0;
@@ -240,7 +262,8 @@ final class StreamDriver implements StreamHistory {
                         .send(List.of(String.valueOf(id)), span.from(), span.to(), rows.takeRows()),
                 _ -> {
                     outstandingCount--;
-                    acknowledgedSeconds.addAll(Collections.nCopies(rowCount, second));
+acknowledgedSpans.add(span.from(), span.to());
+acknowledgedSeconds.addAll(Collections.nCopies(rowCount, second));
                 },
                 error -> {
                     outstandingCount--;

@@ -1,5 +1,6 @@
 package org.australis.simulation.lifecycle;
 
+import java.util.EnumSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,13 +36,15 @@ final class Workload {
         RESTART_SOURCE,
         SEND_BURST,
         DELAY_SEGMENT,
-        STEP_SOURCE_CLOCK,
+ABANDON_HOLES,
+STEP_SOURCE_CLOCK,
         CREATE_QUERY,
         REPLACE_QUERY,
         REPLACE_QUERY_OPTIONS,
         RESUME_QUERY,
         DROP_QUERY,
-        ADD_SUBSCRIBER,
+DROP_QUERY_IN_OUTAGE,
+ADD_SUBSCRIBER,
         PAUSE_SUBSCRIBER
     }
 
@@ -60,7 +63,7 @@ final class Workload {
         random = context.random();
         Stream.of(Action.values())
                 .forEach(action -> actions.addAll(
-                        Collections.nCopies(random.nextInt(action == Action.DROP_QUERY ? 2 : 4), action)));
+                        Collections.nCopies(random.nextInt(action == Action.DROP_QUERY || action == Action.DROP_QUERY_IN_OUTAGE ? 2 : 4), action)));
         subscriberEndpoints = Stream.of("subscriber-0", "subscriber-1")
                 .map(name -> context.cluster().createClient(name, context.drawRegion()))
                 .toList();
@@ -198,15 +201,26 @@ final class Workload {
             case RESTART_SOURCE -> stream.restartSource();
             case SEND_BURST -> stream.sendBurst();
             case DELAY_SEGMENT -> stream.delayNextSegment(context.drawDurationNanos());
-            case STEP_SOURCE_CLOCK ->
+            case ABANDON_HOLES -> stream.abandonNextSegment();
+case STEP_SOURCE_CLOCK ->
                 stream.setClockLead(random.nextLong(-20 * Timestamps.SECOND, context.maxClockLeadNanos()));
             case CREATE_QUERY -> createQuery();
             case REPLACE_QUERY -> query.replaceQuery(drawShape());
             case REPLACE_QUERY_OPTIONS -> query.replaceQuery(null);
             case RESUME_QUERY -> query.resumeQuery();
-            case DROP_QUERY -> query.dropQuery();
+            case DROP_QUERY -> query.dropQuery(streams);
+case DROP_QUERY_IN_OUTAGE -> dropQueryInOutage(stream, query);
             case ADD_SUBSCRIBER -> query.addSubscriber();
             case PAUSE_SUBSCRIBER -> query.pauseSubscriber();
+        }
+    }
+
+    /** Replaces and drops {@code query}. The source of {@code stream} is silent until all subscriptions have ended. */
+    private void dropQueryInOutage(StreamDriver stream, QueryDriver query) {
+        if (query.isCreated() && !query.isDropped()) {
+            stream.suspendSourceUntil(query::haveSubscriptionsEnded);
+            context.world().schedule(2 * Timestamps.SECOND, () -> query.replaceQuery(null));
+            context.world().schedule(4 * Timestamps.SECOND, () -> query.dropQuery(streams));
         }
     }
 
@@ -221,7 +235,7 @@ final class Workload {
     private QueryShape drawShape() {
         QueryShape.Kind kind = random.nextInt(4) == 0
                 ? QueryShape.Kind.DISTINCT_PAIRS
-                : context.drawElement(List.of(QueryShape.Kind.values()));
+                : context.drawElement(List.copyOf(EnumSet.range(QueryShape.Kind.FILTER, QueryShape.Kind.DISTINCT_PAIRS)));
         return new QueryShape(kind, drawSelection(), drawSelection());
     }
 

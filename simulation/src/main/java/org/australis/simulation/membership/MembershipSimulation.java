@@ -24,7 +24,7 @@ public final class MembershipSimulation implements SeededSimulation {
     private static final List<String> TABLES = List.of("readings", "markers");
     private static final Topology TOPOLOGY = new Topology(3, 2, 1);
     private static final List<QueryShape.Kind> QUERY_KINDS =
-            List.copyOf(EnumSet.range(QueryShape.Kind.FILTER, QueryShape.Kind.UNION_OF_WINDOWS));
+            List.copyOf(EnumSet.range(QueryShape.Kind.TEMPORAL_JOIN, QueryShape.Kind.UNION_OF_WINDOWS));
     private static final int STREAMS_PER_TABLE = 7;
     private static final int MAX_QUERY_COUNT = 8;
     private static final int ACTION_COUNT = 36;
@@ -85,6 +85,9 @@ public final class MembershipSimulation implements SeededSimulation {
         private final List<RecordChecker> checkers = new ArrayList<>();
 
         void runActions() {
+            cluster.executeSql("CREATE TABLE " + QueryShape.VERSION_TABLE + " (ts TIMESTAMP(6) NOT NULL, id INT PRIMARY KEY);"
+                    + "CREATE STREAM 'versions' INTO " + QueryShape.VERSION_TABLE + " WITH (region = '" + drawElement(TOPOLOGY.listRegions())
+                    + "', start = '1970-01-02T00:00:00Z')");
             for (String table : TABLES) {
                 String sql = "CREATE TABLE " + table + " (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL)"
                         + " WITH (time_column = 'ts', stream_column = 'stream_id', retention = '"
@@ -109,7 +112,8 @@ public final class MembershipSimulation implements SeededSimulation {
                     world.getTime(),
                     streams.stream().filter(StreamClient::isActive).toList());
             streams.forEach(stream -> stream.stopStream("CLOSE"));
-            waitForRecords(Timestamps.END, streams);
+            statements.runStatement(() -> "ALTER STREAM 'versions' INTO " + QueryShape.VERSION_TABLE + " CLOSE", _ -> {});
+waitForRecords(Timestamps.END, streams);
             checkers.forEach(checker -> checker.checkRecord(streams));
         }
 

@@ -16,9 +16,13 @@ public record QueryShape(Kind kind, Selection left, Selection right) {
     /** Longer than the short retention of {@link MembershipSimulation}. */
     public static final int WINDOW_SECONDS = 30;
 
-    private static final int SLIDE_SECONDS = 5;
+    static final String VERSION_TABLE = "labels";
+
+ private static final int SLIDE_SECONDS = 5;
 
     public enum Kind {
+        /** Has the rows of {@link #FILTER}, and reads the versions of {@link #VERSION_TABLE}. */
+        TEMPORAL_JOIN,
         FILTER,
         WINDOW,
         UNION,
@@ -52,6 +56,11 @@ public record QueryShape(Kind kind, Selection left, Selection right) {
 
         String formatFilter() {
             return "SELECT stream_id FROM " + table + " a WHERE " + formatCondition();
+        }
+
+        String formatTemporalJoin() {
+            return "SELECT stream_id FROM " + table + " a LEFT JOIN " + VERSION_TABLE
+                    + " FOR SYSTEM_TIME AS OF a.ts AS b ON b.id = a.stream_id WHERE " + formatCondition();
         }
 
         String formatWindow() {
@@ -127,13 +136,14 @@ public record QueryShape(Kind kind, Selection left, Selection right) {
     }
 
     public long computeResultTime(ResultRow row) {
-        boolean hasWindows = kind != Kind.FILTER && kind != Kind.UNION && kind != Kind.ANTI_JOIN;
+        boolean hasWindows = kind != Kind.TEMPORAL_JOIN && kind != Kind.FILTER && kind != Kind.UNION && kind != Kind.ANTI_JOIN;
         return row.second() * Timestamps.SECOND + (hasWindows ? Timestamps.SECOND - 1 : 0);
     }
 
     public String formatSql() {
         return switch (kind) {
-            case FILTER -> left.formatFilter();
+            case TEMPORAL_JOIN -> left.formatTemporalJoin();
+case FILTER -> left.formatFilter();
             case WINDOW -> left.formatWindow();
             case UNION -> left.formatFilter() + " UNION ALL " + right.formatFilter();
             case ANTI_JOIN ->
@@ -149,7 +159,7 @@ public record QueryShape(Kind kind, Selection left, Selection right) {
     /** Returns the result over {@code streams} in the order of the record, for a query that starts at {@code from}. */
     public List<ResultRow> computeResult(List<? extends StreamRows> streams, long from) {
         Stream<ResultRow> rows = switch (kind) {
-            case FILTER -> left.selectRows(streams);
+            case TEMPORAL_JOIN, FILTER -> left.selectRows(streams);
             case WINDOW -> left.countRows(streams, from);
             case UNION -> Stream.concat(left.selectRows(streams), right.selectRows(streams));
             case ANTI_JOIN -> {

@@ -61,7 +61,7 @@ final class RecordChecker implements QueryListener {
 
     /**
      * Throws unless the ended record is the result over all matching streams. It may lack streams only if all others
-     * can have been closed before those were created.
+     * can have been closed before those were created. The versions of a temporal join stay open, so it lacks none.
      */
     void checkRecord(List<StreamClient> streams) {
         List<StreamClient> matching = streams.stream()
@@ -69,7 +69,7 @@ final class RecordChecker implements QueryListener {
                 .sorted(Comparator.comparingLong(StreamClient::getConfirmationTime))
                 .toList();
         long closeTime = Timestamps.BEGINNING;
-        for (int count = 1; count < matching.size(); count++) {
+        for (int count = 1; count < matching.size() && shape.kind() != QueryShape.Kind.TEMPORAL_JOIN; count++) {
             closeTime = Math.max(closeTime, matching.get(count - 1).getCloseRequestTime());
             if (closeTime <= matching.get(count).getConfirmationTime()
                     && rows.equals(shape.computeResult(matching.subList(0, count), from))) {

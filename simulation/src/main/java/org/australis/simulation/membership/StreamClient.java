@@ -1,5 +1,7 @@
 package org.australis.simulation.membership;
 
+import org.australis.simulation.invariant.Violation;
+import org.australis.simulation.invariant.ViolationError;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class StreamClient implements StreamRows {
     /** How far before the present the first row can be. */
     private static final long MAX_BACKFILL_SECONDS = 60;
+
+    /** The output of a query can be one window ahead of its input. */
+    private static final long MAX_START_LEAD_NANOS = QueryShape.WINDOW_SECONDS * Timestamps.SECOND;
 
     private final SimulatedWorld world;
     private final StatementRunner statements;
@@ -138,8 +143,10 @@ final class StreamClient implements StreamRows {
     }
 
     private void startSource(TableDefinition definition, long start) {
-        if (sender == null) {
-            sender = new SourceSender(endpoint, table);
+        if (start > world.getTime() + MAX_START_LEAD_NANOS) {
+            world.fail(new ViolationError(Violation.Severity.SAFETY, "stream " + id + " of " + table + " refuses rows before " + Timestamps.format(start)));
+        }
+        if (sender == null) { sender = new SourceSender(endpoint, table);
             rows = new RowBuffer(definition);
             nextSecond = Math.max(
                     Math.ceilDiv(Math.max(0, start), Timestamps.SECOND),

@@ -35,9 +35,4 @@ class LifecycleSimulationTest {
         recordsFollowFromTheAcknowledgedRowsAndTheReplies(7341804);
     }
 
-    @Test
-    @ExpectedToFail(value = "N654", withExceptions = AssertionError.class)
-    void droppedVersionOverAPausedStreamReportsNoGap() {
-        recordsFollowFromTheAcknowledgedRowsAndTheReplies(9501815);
     }
-}

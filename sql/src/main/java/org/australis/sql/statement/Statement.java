@@ -82,8 +82,9 @@ public sealed interface Statement {
     enum StreamAction {
         PAUSE,
         RESUME,
-        CLOSE
-    }
+CLOSE,
+ABANDON_HOLES
+}
 
     /** What SHOW lists. */
     enum ShowTarget {

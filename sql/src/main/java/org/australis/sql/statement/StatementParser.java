@@ -265,11 +265,11 @@ public final class StatementParser {
 
     private <T extends Enum<T>> T parseKeyword(T[] choices) {
         for (T choice : choices) {
-            if (cursor.acceptTokens(choice.name())) {
+            if (cursor.acceptTokens(choice.name().split("_"))) {
                 return choice;
             }
         }
         throw cursor.createSyntaxError(
-                "one of " + Arrays.stream(choices).map(Enum::name).collect(Collectors.joining(", ")));
+                "one of " + Arrays.stream(choices).map(choice -> choice.name().replace('_', ' ')).collect(Collectors.joining(", ")));
     }
 }

@@ -1,0 +1,82 @@
+package org.australis.simulation;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.australis.catalog.metadata.DrainEntry;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+import org.australis.simulation.ScriptedCluster.Reading;
+
+/** A statement that needs a fence runs while a region is cut off or a source is down. */
+class StatementInOutageTest {
+    private static final String OPTIONS = "start = 'earliest', regions = 'r1,r2'";
+    private static final String SELECT_FIRST = "SELECT amount FROM readings WHERE stream_id = 1";
+
+    private final ScriptedCluster script = ScriptedCluster.startWithStreams(1, 3);
+    private int nextSecond;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1, 2    | CREATE OR REPLACE QUERY q WITH (regions = 'r1,r2') AS SELECT -amount AS amount FROM readings | false
+            1, 3    | CREATE OR REPLACE QUERY q WITH (regions = 'r1,r2') AS SELECT -amount AS amount FROM readings | true
+            1, 4    | CREATE STREAM '4' INTO readings WITH (region = 'r2')                                         | false
+            1, 3, 4 | CREATE STREAM '4' INTO readings WITH (region = 'r2')                                         | true
+            """)
+    void statementNeedsOnlyTheReadPartitionsAndBlocksNoOtherQuery(String streamIds, String sql, boolean isRefused) {
+        script.createQuery("q", OPTIONS, "SELECT amount FROM readings WHERE stream_id IN (" + streamIds + ")");
+        RecordReader unrelated = script.createQuery("unrelated", OPTIONS, SELECT_FIRST);
+        script.world.getNetwork().isolate("r3");
+        while (nextSecond < 20) {
+            sendSecond();
+        }
+
+        var statement = script.cluster.getAdmin().executeSql(sql);
+        while (nextSecond < 50) {
+            sendSecond();
+            assertThat(unrelated.getFrontier()).isGreaterThanOrEqualTo((nextSecond - 1) * SECOND);
+        }
+
+        assertThat(statement).isDone();
+        assertThat(statement.isCompletedExceptionally()).isEqualTo(isRefused);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"stream_id < 3, query q was dropped", "stream_id = 1, the record has a gap"})
+    void subscriptionEndsAfterAReplacementAndADropWhileASourceIsDown(String newCondition, String expectedFailure) {
+        RecordReader reader = script.createQuery("q", OPTIONS, "SELECT amount FROM readings WHERE stream_id < 3");
+        script.commitSegment(1, 0, 5, new Reading(4, 2));
+        script.commitSegment(2, 0, 1, new Reading(0, 1));
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS SELECT -amount AS amount FROM readings WHERE " + newCondition);
+        script.commitSegment(1, 5, 6);
+        script.world.runFor(2 * SECOND);
+
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(30 * SECOND);
+
+        assertThat(reader.formatStableValues()).containsExactly("[1.0]");
+        assertThat(reader.getFailure()).contains(expectedFailure);
+        assertThat(script.cluster.getCatalog().list(DrainEntry.KIND)).isEmpty();
+    }
+
+    @Test
+    void versionOverAPausedStreamReachesItsBoundaryAndLeavesNoGap() {
+        script.cluster.executeSql("CREATE STREAM '9' INTO markers WITH (region = 'r2', paused = true)");
+        RecordReader reader = script.createQuery("q", OPTIONS, "SELECT amount FROM markers");
+        script.commitSegment(1, 0, 8, new Reading(6, 6));
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:05Z') AS " + SELECT_FIRST);
+        script.world.runFor(4 * SECOND);
+
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(30 * SECOND);
+
+        assertThat(reader.formatStableValues()).containsExactly("[6.0]");
+        assertThat(reader.getFailure()).contains("query q was dropped");
+    }
+
+    private void sendSecond() {
+        script.sendSecond(1, nextSecond);
+        script.sendSecond(2, nextSecond++);
+        script.world.runFor(SECOND);
+    }
+}
