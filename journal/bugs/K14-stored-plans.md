@@ -1,6 +1,6 @@
 # K14: stored plans keep their wrong results
 
-Status: open
+Status: fixed
 
 - **Known** from the project's change log and tests.
 - **Symptom.** A query that an earlier release created kept the wrong results of N53 to N58, N125, N129 and the changes after b29907f.
@@ -25,3 +25,5 @@ Status: open
 
   Stopping such a query would end its alerts at an upgrade, although its input may never reach the wrong case.
 - **Test.** `OutdatedPlanTest`; its case with an unbounded lookback is expected to fail. `UpgradedMembershipTest` has the long lookback. `StoredPlanTest` shows that a stored plan's output is unchanged.
+- **Closed.** A query that cannot be replaced now fails at a fence, through ordinary failure entries, and keeps its input. The boundary is no longer moved ahead for a long lookback, because late rows are better than wrong ones.
+  The stored plan still runs from the upgrade until that fence. Tests: `OutdatedPlanTest.planWithAnUnboundedLookbackFailsUntilAStatementReplacesIt`, `UpgradedMembershipTest.planThatCannotBeReplacedHasNoLaterOutputAndIsContinuedWithoutAGap`.

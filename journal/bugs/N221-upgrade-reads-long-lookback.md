@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** A lookback over 5 minutes moves the boundary ahead by the excess, unless the query ignores streams (N1). A query is `outdated` until its old version has finished.
 - **Cost.** Such a query keeps its former plan for up to one lookback.
 - **Test.** `UpgradedMembershipTest.planWithALongLookbackIsReplacedWithoutReadingALongBacklog`.
+- **Reverted in part** with the fix of [K14](K14-stored-plans.md): the later boundary kept wrong stable rows. Such a query is late once instead.

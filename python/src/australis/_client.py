@@ -58,7 +58,9 @@ class Client:
 
     def execute_sql(self, sql: str) -> list[SqlResult]:
         """Run statements in order. After an `unavailable` error, any prefix of them may have taken effect."""
-        response = self._transport.request_json("/v1/sql", sql.encode(), idempotent=False, read_timeout=300)
+        version = self._transport.request_json("/v1/catalog")["version"]
+        path = f"/v1/sql?catalog_version={version}"
+        response = self._transport.request_json(path, sql.encode(), idempotent=False, read_timeout=300)
         return [SqlResult(result["message"], result["columns"], result["rows"]) for result in response["results"]]
 
     def get_status(self, query: str | None = None) -> dict[str, Any]:

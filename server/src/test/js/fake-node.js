@@ -41,6 +41,8 @@ export async function startFakeNode(context, fields) {
       response.setHeader("Content-Type", contentType).end(readFileSync(new URL(fileName, FILES)));
     } else if (pathname.endsWith("/status")) {
       response.end(JSON.stringify(createStatus(node)));
+    } else if (pathname === "/v1/catalog") {
+      response.end(JSON.stringify({ version: 1 }));
     } else if (pathname === "/v1/sql") {
       response.writeHead(400).end(JSON.stringify({ code: "invalid", message: node.sqlError }));
     } else if (!pathname.endsWith("/events")) {

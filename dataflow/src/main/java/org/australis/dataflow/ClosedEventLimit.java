@@ -1,18 +1,18 @@
 package org.australis.dataflow;
 
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
-import org.australis.core.io.Futures;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import org.australis.ingest.streams.PartitionCaller;
-import org.australis.catalog.metadata.PartitionId;
-import org.australis.engine.plan.QueryPlan;
-import org.australis.catalog.metadata.QueryStreams;
 import java.util.Set;
-import org.australis.ingest.streams.StreamMethods;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.streams.PartitionCaller;
+import org.australis.ingest.streams.StreamMethods;
 
 /**
  * The stable limit of a temporal join whose event streams are all closed. Its versions can be sent far ahead, and the next event
@@ -34,7 +34,9 @@ final class ClosedEventLimit {
             if (!plan.readsVersions(new QueryPlan.StageInput(true, scan))) {
                 for (TableEntry.Stream stream : streams.scans().get(scan).streams()) {
                     namesByPartition
-                            .computeIfAbsent(new PartitionId(plan.scans().get(scan).table(), stream.region()), _ -> new HashSet<>())
+                            .computeIfAbsent(
+                                    new PartitionId(plan.scans().get(scan).table(), stream.region()),
+                                    _ -> new HashSet<>())
                             .add(stream.name());
                 }
             }

@@ -1,8 +1,7 @@
 package org.australis.dataflow;
 
-import java.util.HashMap;
-import org.australis.ingest.streams.PartitionCaller;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +29,7 @@ import org.australis.dataflow.lane.SUnion;
 import org.australis.engine.plan.LineageRole;
 import org.australis.engine.plan.OutputGrid;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.streams.PartitionCaller;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.transport.Endpoint;
@@ -120,8 +120,8 @@ final class StageInputs implements FragmentInput {
         progress.clearChannels();
         lookbacksByScanReceiver.clear();
         versionChannels.clear();
-scanChannels.clear();
-closedEventLimit = null;
+        scanChannels.clear();
+        closedEventLimit = null;
         streams = newStreams;
         createChannels();
         setFetchPostponed(isFetchPostponed);
@@ -397,13 +397,18 @@ closedEventLimit = null;
             return query.findOutputEnd();
         }
         if (closedEventLimit == null) {
-            closedEventLimit = new ClosedEventLimit(new PartitionCaller(endpoint, query.getCatalog()), query.getEntry().plan(), streams, union::scheduleRefresh);
+            closedEventLimit = new ClosedEventLimit(
+                    new PartitionCaller(endpoint, query.getCatalog()),
+                    query.getEntry().plan(),
+                    streams,
+                    union::scheduleRefresh);
         }
         return Math.max(Math.max(start, union.getStableFrontier()), closedEventLimit.findLimit());
     }
 
     private boolean haveScansEnded(boolean hasVersions) {
-        return scanChannels.getOrDefault(hasVersions, List.of()).stream().allMatch(channel -> channel.getStableFrontier() == Timestamps.END);
+        return scanChannels.getOrDefault(hasVersions, List.of()).stream()
+                .allMatch(channel -> channel.getStableFrontier() == Timestamps.END);
     }
 
     @Override
@@ -476,7 +481,7 @@ closedEventLimit = null;
         }
         if (producer.scan()) {
             scanChannels.computeIfAbsent(hasVersions, _ -> new ArrayList<>()).addAll(added);
-QueryPlan.Scan scan = query.getScan(producer.index());
+            QueryPlan.Scan scan = query.getScan(producer.index());
             OpenWindows windows = new OpenWindows(
                     OutputGrid.findScanGrid(query.getEntry().plan(), scan), scan.lookback(), mustBeContinuous);
             for (InputChannel channel : added) {
@@ -498,7 +503,9 @@ QueryPlan.Scan scan = query.getScan(producer.index());
                 List<InputChannel> added = factory.createScanChannels(
                         -1, scan, query.countOutputs(step), progress.createListener(startsDeadlines));
                 progress.addChannels(added);
-scanChannels.computeIfAbsent(query.getEntry().plan().readsVersions(step), _ -> new ArrayList<>()).addAll(added);
+                scanChannels
+                        .computeIfAbsent(query.getEntry().plan().readsVersions(step), _ -> new ArrayList<>())
+                        .addAll(added);
                 if (!startsDeadlines) {
                     versionChannels.addAll(added);
                 }

@@ -100,9 +100,15 @@ public final class IngestService implements LocalPartitions {
                 StreamMethods.FENCE,
                 request -> coordinate(request.id(), coordinator -> coordinator.commitFence(request)));
 
-        rpc.register(StreamMethods.PROBE_FENCE, request -> coordinate(request.id(), coordinator -> coordinator.probeFence(request)));
-rpc.register(StreamMethods.LIST_HOLES, request -> coordinate(request.id(), coordinator -> coordinator.listHoles(request)));
-rpc.register(StreamMethods.ABANDON_HOLES, holes -> coordinate(holes.id(), coordinator -> coordinator.abandonHoles(holes)));
+        rpc.register(
+                StreamMethods.PROBE_FENCE,
+                request -> coordinate(request.id(), coordinator -> coordinator.probeFence(request)));
+        rpc.register(
+                StreamMethods.LIST_HOLES,
+                request -> coordinate(request.id(), coordinator -> coordinator.listHoles(request)));
+        rpc.register(
+                StreamMethods.ABANDON_HOLES,
+                holes -> coordinate(holes.id(), coordinator -> coordinator.abandonHoles(holes)));
         rpc.register(StreamMethods.GET_STATE_VERSION, id -> coordinate(id, StreamCoordinator::getStateVersion));
         rpc.register(
                 StreamMethods.CHANGE_STATE,

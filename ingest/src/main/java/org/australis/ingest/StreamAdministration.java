@@ -21,7 +21,6 @@ import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.replication.Probes;
 import org.australis.ingest.streams.PartitionCaller;
-import org.australis.ingest.streams.SiteTimes;
 import org.australis.ingest.streams.StreamCreator;
 import org.australis.ingest.streams.StreamMethods;
 import org.australis.protocol.admin.ClusterStatus;
@@ -99,9 +98,14 @@ public final class StreamAdministration {
 
     /** Abandons the holes that the streams have now, and changes no state. Returns the abandoned spans of each partition. */
     public CompletableFuture<List<StreamMethods.Holes>> abandonHoles(Map<String, List<String>> namesByTable) {
-        return callPrimaries(namesByTable, null, request -> caller.call(request.id(), StreamMethods.LIST_HOLES, request, STATE_TIMEOUT_NANOS)
-                .thenCompose(holes -> callerCheck.requireWaiting()
-                        .thenCompose(_ -> caller.call(request.id(), StreamMethods.ABANDON_HOLES, holes, STATE_TIMEOUT_NANOS))));
+        return callPrimaries(
+                namesByTable,
+                null,
+                request -> caller.call(request.id(), StreamMethods.LIST_HOLES, request, STATE_TIMEOUT_NANOS)
+                        .thenCompose(holes -> callerCheck
+                                .requireWaiting()
+                                .thenCompose(_ -> caller.call(
+                                        request.id(), StreamMethods.ABANDON_HOLES, holes, STATE_TIMEOUT_NANOS))));
     }
 
     /** Decides on a refusal before any partition changes. A stream that is closed meanwhile counts as closed afterwards. */
@@ -147,7 +151,8 @@ public final class StreamAdministration {
 
     /** See {@link PartitionCaller#fetchLatestTime}. */
     public CompletableFuture<Long> findLatestTime(String table) {
-        return caller.fetchLatestTime(PartitionCaller.listPartitions(catalog.getSnapshot(), table), DESCRIBE_TIMEOUT_NANOS);
+        return caller.fetchLatestTime(
+                PartitionCaller.listPartitions(catalog.getSnapshot(), table), DESCRIBE_TIMEOUT_NANOS);
     }
 
     /** Returns the status of each stream. The state is "unknown" where no member of the partition answers. */

@@ -144,7 +144,8 @@ class StreamAdministrationTest {
 
         cluster.network.heal();
         world.runFor(20 * SECOND);
-        CompletableFuture<?> probed = cluster.getAdministration().createStreams(TABLE, describeSite(2, "r02", null, false));
+        CompletableFuture<?> probed =
+                cluster.getAdministration().createStreams(TABLE, describeSite(2, "r02", null, false));
         world.runUntil(() -> cluster.findView("r01-n01").getFenceTime(1) != END, 5 * SECOND);
         cluster.network.isolate("r03");
         assertThatThrownBy(() -> cluster.await(probed)).hasMessageContaining("is unavailable");

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.CommittedCatalog;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.operations.NodeService;
@@ -24,7 +25,6 @@ import org.australis.ingest.IngestService;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
 import org.australis.node.admin.DrainFencer;
-import org.australis.node.admin.PauseGuard;
 import org.australis.node.admin.PlanUpgrader;
 import org.australis.node.admin.QueryRecoverer;
 import org.australis.node.admin.RecordRecomputer;
@@ -125,8 +125,9 @@ public final class ClusterNode {
         tokens.setAdminTokenHash(tokenHash);
     }
 
-    public PauseGuard createPauseGuard() {
-        return new PauseGuard(endpoint.environment(), catalog);
+    /** Returns the leader's version of the catalog if the leader answers, and otherwise that of this node's copy. */
+    public CompletableFuture<Long> fetchCatalogVersion() {
+        return catalog.trySynchronize().thenApply(CatalogSnapshot::getVersion);
     }
 
     public Catalog getCatalog() {

@@ -9,7 +9,6 @@ import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
 import org.australis.node.ClusterNode;
-import org.australis.node.admin.PauseGuard;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ListenAddresses;
 import org.australis.runtime.ProcessEnvironment;
@@ -51,9 +50,8 @@ public final class NodeServer implements AutoCloseable {
                 process.compute(() -> startClusterNode(endpoint)).join();
         client = AustralisClient.attach(process, endpoint);
         NodeMetrics metrics = new NodeMetrics(process, clusterNode);
-        PauseGuard pauseGuard = process.compute(clusterNode::createPauseGuard).join();
-        router = new ApiRouter(
-                client, new LocalNode(process, endpoint, clusterNode, client, pauseGuard), metrics::formatMetrics);
+
+        router = new ApiRouter(client, new LocalNode(process, endpoint, clusterNode, client), metrics::formatMetrics);
         httpServer = HttpServer.start(
                 ListenAddresses.selectAddress(httpAddress.getHostString(), httpAddress.getPort(), tls != null),
                 tls,

@@ -309,6 +309,49 @@ class HttpApiTest {
                 .toList();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            purge   | DROP QUERY %1$s PURGE; CREATE | DROP QUERY %1$s PURGE
+            drop    | DROP QUERY %1$s PURGE; CREATE | DROP QUERY %1$s
+            replace | CREATE OR REPLACE             | DROP QUERY %1$s PURGE
+            """)
+    void delayedStatementKeepsANewerQueryOfTheSameName(String table, String creationPrefix, String delayedFormat)
+            throws Exception {
+        String name = "delayed_" + table;
+        String definition = " QUERY " + name + " AS SELECT ts FROM " + name;
+        post("/v1/sql", "CREATE TABLE " + name + " (ts TIMESTAMP(6) NOT NULL); CREATE" + definition);
+        String earlierPath = fetchVersionedSqlPath();
+        assertThat(post("/v1/sql", creationPrefix.formatted(name) + definition).statusCode())
+                .isEqualTo(200);
+        String delayedSql = delayedFormat.formatted(name);
+
+        assertThat(post(earlierPath, delayedSql).body()).contains("conflict", "has changed since catalog_version");
+        assertThat(post("/v1/sql", delayedSql).body()).contains("conflict", "add the parameter catalog_version");
+
+        assertThat(post(fetchVersionedSqlPath(), delayedSql).body()).contains("dropped query " + name);
+    }
+
+    @Test
+    void delayedConditionalPurgeKeepsTheFirstQueryOfItsName() throws Exception {
+        createTableAndQuery("conditional");
+
+        assertThat(post("/v1/sql", "DROP QUERY IF EXISTS conditional_bright PURGE")
+                        .statusCode())
+                .isEqualTo(409);
+        assertThat(post("/v1/sql", "DROP QUERY IF EXISTS absent PURGE").statusCode())
+                .isEqualTo(200);
+        assertThat(post("/v1/sql?catalog_version=latest", "SHOW QUERIES").statusCode())
+                .isEqualTo(400);
+    }
+
+    private static String fetchVersionedSqlPath() throws Exception {
+        return "/v1/sql?catalog_version="
+                + Json.MAPPER
+                        .readTree(send(createRequest("n0", "/v1/catalog")).body())
+                        .path("version")
+                        .asLong();
+    }
+
     private static HttpResponse<String> post(String path, String body) throws Exception {
         return send(createRequest("n0", path).POST(HttpRequest.BodyPublishers.ofString(body)));
     }

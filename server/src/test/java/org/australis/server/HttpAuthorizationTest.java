@@ -33,6 +33,7 @@ class HttpAuthorizationTest extends AuthorizationFixture {
             Map.entry("GET /" + CONSOLE_FILE, "public"),
             Map.entry("GET /healthz", "public"),
             Map.entry("GET /readyz", "public"),
+            Map.entry("GET /v1/catalog", "admin"),
             Map.entry("POST /v1/sql", "admin"),
             Map.entry("POST /v1/tables/([^/]+)/segments", "admin ingest"),
             Map.entry("POST /v1/tables/([^/]+)/rows", "admin"),

@@ -1,23 +1,25 @@
 package org.australis.simulation;
 
-import org.australis.protocol.admin.ClusterStatus;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.australis.core.time.Span;
-import org.australis.core.time.Timestamps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
+import java.util.List;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.ScriptedCluster.Reading;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AbandonHolesTest {
     private final ScriptedCluster script = ScriptedCluster.startWithStreams(1, 0);
 
     @ParameterizedTest
-    @CsvSource(quoteCharacter = '"', value = {"STREAM '1' INTO readings, stream '1'", "SITE 'a', site 'a'"})
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {"STREAM '1' INTO readings, stream '1'", "SITE 'a', site 'a'"})
     void outputBecomesStableAndTheStreamStaysActive(String target, String subject) {
         script.cluster.executeSql("CREATE STREAM '1' INTO readings WITH (region = 'r1', site = 'a')");
         script.startSource(READINGS, 1);
@@ -27,7 +29,9 @@ class AbandonHolesTest {
         List<Span> holes = List.of(new Span(SECOND, 2 * SECOND), new Span(3 * SECOND, 5 * SECOND));
         assertThat(getStreamStatus().listHoles()).isEqualTo(holes);
 
-        assertThat(abandonHoles(target)).isEqualTo("abandoned 2 holes of " + subject + " between " + Timestamps.format(SECOND) + " and " + Timestamps.format(5 * SECOND));
+        assertThat(abandonHoles(target))
+                .isEqualTo("abandoned 2 holes of " + subject + " between " + Timestamps.format(SECOND) + " and "
+                        + Timestamps.format(5 * SECOND));
 
         script.sendSecond(1, 6);
         script.waitUntilStable(reader, 7);
@@ -35,14 +39,22 @@ class AbandonHolesTest {
         assertThat(getStreamStatus().abandonedSpans()).isEqualTo(holes);
         assertThat(getStreamStatus().listHoles()).isEmpty();
         assertThat(abandonHoles(target)).isEqualTo(subject + " has no hole");
-        assertThatThrownBy(() -> script.commitSegment(1, 1, 2, new Reading(1, 0))).hasMessageContaining("abandoned");
+        assertThatThrownBy(() -> script.commitSegment(1, 1, 2, new Reading(1, 0)))
+                .hasMessageContaining("abandoned");
     }
 
     private String abandonHoles(String target) {
-        return script.cluster.executeSql("ALTER " + target + " ABANDON HOLES").results().getFirst().message();
+        return script.cluster
+                .executeSql("ALTER " + target + " ABANDON HOLES")
+                .results()
+                .getFirst()
+                .message();
     }
 
     private ClusterStatus.StreamStatus getStreamStatus() {
-        return script.cluster.await(script.cluster.getAdmin().getStatus("")).streams().getFirst();
+        return script.cluster
+                .await(script.cluster.getAdmin().getStatus(""))
+                .streams()
+                .getFirst();
     }
 }

@@ -20,11 +20,15 @@ class DelayedScriptTest {
     private static final String NEWER_SELECT = "SELECT 2 * amount AS amount FROM readings";
 
     @ParameterizedTest
-    @ValueSource(strings = {"DROP QUERY q PURGE; CREATE QUERY q", "CREATE OR REPLACE QUERY q"})
+    @ValueSource(
+            strings = {
+                "DROP QUERY IF EXISTS q PURGE; CREATE QUERY q WITH (regions = 'r2,r3')",
+                "CREATE OR REPLACE QUERY q"
+            })
     void resumedCoordinatorDoesNotChangeANewerQuery(String scriptPrefix) {
         ScriptedCluster script = ScriptedCluster.startWithStreams(1, 0);
         script.createStream(ScriptedCluster.READINGS, 3);
-        script.cluster.executeSql("CREATE QUERY q AS SELECT amount FROM readings");
+        script.cluster.executeSql(scriptPrefix + " AS SELECT amount FROM readings");
         String coordinator = script.cluster.getConfig().catalogVoters().getFirst();
         Endpoint oldClient = script.cluster.createClient("old-client", "r1");
         Endpoint newClient = script.cluster.createClient("new-client", "r3");

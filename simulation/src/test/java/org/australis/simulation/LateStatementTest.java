@@ -160,7 +160,7 @@ class LateStatementTest extends FailingQueryFixture {
         script.world.runFor(15 * SECOND);
 
         assertThat(reader.getStableRows()).hasSize(2);
-assertThat(reader.getFailure()).isEqualTo("query q was dropped");
+        assertThat(reader.getFailure()).isEqualTo("query q was dropped");
     }
 
     @Test
@@ -189,7 +189,9 @@ assertThat(reader.getFailure()).isEqualTo("query q was dropped");
         assertThat(reader.getStableRows()).hasSize(2);
         assertThat(reader.getFailure()).contains("query q was dropped");
 
-        sendSeconds(5); script.commitSegment(2, 2, nextSecond); script.world.runFor(15 * SECOND);
+        sendSeconds(5);
+        script.commitSegment(2, 2, nextSecond);
+        script.world.runFor(15 * SECOND);
         assertRecordEndsAfter(reader.getStableRows(), "query q was dropped");
     }
 

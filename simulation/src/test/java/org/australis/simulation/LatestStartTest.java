@@ -1,25 +1,24 @@
 package org.australis.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import org.australis.catalog.metadata.PartitionEntry;
-import org.australis.simulation.workload.Topology;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
+import java.util.List;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LatestStartTest {
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void latestIsRefusedWhileTheOnlyActivePartitionDoesNotAnswer(boolean hasClosedStream) {
+    @ValueSource(booleans = {false, true})
+    void latestIsRefusedWhileTheOnlyActivePartitionDoesNotAnswer(boolean hasClosedStream) {
         ScriptedCluster script = new ScriptedCluster(1, new Topology(5, 2, 1));
         script.createStream(READINGS, 5);
         if (hasClosedStream) {
@@ -29,16 +28,18 @@ void latestIsRefusedWhileTheOnlyActivePartitionDoesNotAnswer(boolean hasClosedSt
         }
         script.commitSegment(5, 0, 10);
         List<String> members = script.cluster.listMembers(READINGS, "r5");
-members.forEach(member -> script.world.getProcess(member).pause());
+        members.forEach(member -> script.world.getProcess(member).pause());
         script.world.runFor(10 * SECOND);
 
         String sql = "CREATE QUERY q AS SELECT amount FROM readings";
-        assertThatThrownBy(() -> script.cluster.executeSql(sql)).hasMessageContaining("cannot resolve start in table 'readings'");
+        assertThatThrownBy(() -> script.cluster.executeSql(sql))
+                .hasMessageContaining("cannot resolve start in table 'readings'");
 
         members.forEach(member -> script.world.getProcess(member).resume());
         script.world.runFor(10 * SECOND);
         script.cluster.executeSql(sql);
-        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").start()).isEqualTo(10 * SECOND);
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").start())
+                .isEqualTo(10 * SECOND);
     }
 
     @Test

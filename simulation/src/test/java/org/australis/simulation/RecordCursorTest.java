@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.END;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -10,14 +11,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.ReleasedNameEntry;
 import org.australis.client.admin.AdminClient;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;
+import org.australis.protocol.admin.NodeMethods;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader gets every row of its span of one query, or an error. */
 class RecordCursorTest {
@@ -62,9 +65,14 @@ class RecordCursorTest {
         script.world.getNetwork().isolate("r1");
         script.world.runFor(10 * SECOND);
         AdminClient admin = new AdminClient(script.cluster.createClient("operator", "r2"));
-        script.cluster.await(admin.executeSql(
-                "DROP QUERY q PURGE; CREATE QUERY q WITH (start = '1970-01-01T00:00:00Z', regions = 'r2,r3') AS "
-                        + SELECT + " WHERE stream_id = 2"));
+        script.cluster.await(admin.executeSql("DROP QUERY q PURGE"));
+        // An earlier release did not wait for the nodes of the purged record.
+        Transaction transaction = Transaction.create();
+        transaction.delete(ReleasedNameEntry.KIND, QueryEntry.KIND.toKey("q"));
+        script.cluster.await(script.cluster.getNode("r2-n1").getCatalog().submit(transaction));
+        script.cluster.await(
+                admin.executeSql("CREATE QUERY q WITH (start = '1970-01-01T00:00:00Z', regions = 'r2,r3') AS " + SELECT
+                        + " WHERE stream_id = 2"));
         long firstId = script.cluster.await(admin.describeQuery("q")).firstId();
 
         RecordReader reader = subscribe(new RecordCursor(firstId, SECOND, END));
@@ -78,20 +86,46 @@ class RecordCursorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N246", withExceptions = AssertionError.class)
-    void bareTimestampReadsNoPurgedQueryAtACutOffNode() {
-        script.createQuery("q", EARLIEST + ", regions = 'r1,r2'", SELECT);
+    void purgedNameIsRefusedWhileACutOffNodeServesItsRecord() {
+        script.createQuery("q", EARLIEST + ", regions = 'r1,r2'", "SELECT -amount AS amount FROM readings");
         commitSpan(0, 10);
-        script.world.runFor(2 * SECOND);
         script.world.getNetwork().isolate("r1");
         script.world.runFor(10 * SECOND);
-        script.cluster.await(
-                new AdminClient(script.cluster.createClient("operator", "r2")).executeSql("DROP QUERY q PURGE"));
+        AdminClient admin = new AdminClient(script.cluster.createClient("operator", "r2"));
+        String create = "CREATE QUERY q WITH (" + EARLIEST + ", regions = 'r2,r3') AS " + SELECT;
 
+        assertThatThrownBy(() -> script.cluster.await(admin.executeSql("DROP QUERY q PURGE; " + create)))
+                .hasMessageContainingAll("may still be served by r1-n", "took effect");
+
+        script.world.getNetwork().heal();
+        script.world.runFor(20 * SECOND);
+        script.world.getNetwork().isolate("r1");
+        script.world.runFor(10 * SECOND);
+        // The first purge was confirmed between the splits, and r1 has no record of the second query.
+        script.cluster.await(admin.executeSql(create + "; DROP QUERY q PURGE; " + create));
         RecordReader reader = subscribe(new RecordCursor(SECOND));
         script.world.runFor(10 * SECOND);
-
         assertThat(reader.getStableRows()).isEmpty();
+    }
+
+    @Test
+    void purgedNameIsRefusedUntilTheNodeOfAnEvictedReplicaIsRemoved() {
+        script.createQuery("q", EARLIEST + ", regions = 'r2,r3'", SELECT);
+        commitSpan(0, 10);
+        String node = script.cluster.listReplicas("q", -1).getLast();
+        script.world.getProcess(node).powerOff();
+        AdminClient admin = script.cluster.getAdmin();
+        script.cluster.await(admin.setNodeState(node, NodeMethods.NodeState.DRAINING));
+        script.world.runFor(120 * SECOND);
+        assertThat(script.cluster.listReplicas("q", -1)).doesNotContain(node);
+        String create = "CREATE QUERY q AS " + SELECT;
+
+        assertThatThrownBy(() -> script.cluster.executeSql("DROP QUERY q PURGE; " + create))
+                .hasMessageContaining("served by " + node);
+
+        script.cluster.await(admin.setNodeState(node, NodeMethods.NodeState.REMOVED));
+        script.cluster.executeSql(create);
+        assertThat(script.showQueries()).hasSize(1);
     }
 
     @Test

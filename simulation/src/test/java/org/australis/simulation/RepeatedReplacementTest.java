@@ -11,7 +11,6 @@ import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a restore, replacements are repeated before their input, with their original boundaries. */
 class RepeatedReplacementTest {
@@ -41,11 +40,12 @@ class RepeatedReplacementTest {
         assertThat(restoredReader.getStableRows()).isNotEmpty().isEqualTo(originalReader.getStableRows());
     }
 
-    @Test
-    void boundaryThatTheInputHasPassedIsRefused() {
+    @ParameterizedTest
+    @ValueSource(strings = {"1970-01-01 00:00:03", "beginning"})
+    void boundaryThatTheInputHasPassedIsRefused(String boundary) {
         ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
         String statement =
-                "CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01 00:00:03') AS SELECT amount FROM readings";
+                "CREATE OR REPLACE QUERY q WITH (boundary = '" + boundary + "') AS SELECT amount FROM readings";
         assertThatThrownBy(() -> script.cluster.executeSql(statement)).hasMessageContaining("no query to replace");
         script.createQuery("q", "replicas = 2", "SELECT amount FROM readings");
         commitSeconds(script, 0, 5);
@@ -77,7 +77,6 @@ class RepeatedReplacementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N653", withExceptions = AssertionError.class)
     void boundaryOfAReplacementBeforeAnyInputIsAccepted() {
         ScriptedCluster original = ScriptedCluster.startWithStreams(1, 1);
         ScriptedCluster restored = ScriptedCluster.startWithStreams(1, 1);

@@ -1,12 +1,13 @@
 package org.australis.simulation;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.australis.catalog.metadata.DrainEntry;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
+
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.simulation.ScriptedCluster.Reading;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A statement that needs a fence runs while a region is cut off or a source is down. */
 class StatementInOutageTest {
@@ -47,7 +48,8 @@ class StatementInOutageTest {
         RecordReader reader = script.createQuery("q", OPTIONS, "SELECT amount FROM readings WHERE stream_id < 3");
         script.commitSegment(1, 0, 5, new Reading(4, 2));
         script.commitSegment(2, 0, 1, new Reading(0, 1));
-        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS SELECT -amount AS amount FROM readings WHERE " + newCondition);
+        script.cluster.executeSql(
+                "CREATE OR REPLACE QUERY q AS SELECT -amount AS amount FROM readings WHERE " + newCondition);
         script.commitSegment(1, 5, 6);
         script.world.runFor(2 * SECOND);
 

@@ -1,24 +1,27 @@
 package org.australis.simulation;
 
-import org.australis.protocol.feed.FeedState;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.australis.catalog.metadata.PlanCheckEntry;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.sql.QueryPlanner;
-import org.australis.catalog.metadata.TableEntry;
-import org.junit.jupiter.api.Test;
-import org.australis.core.time.Timestamps;
-import org.australis.catalog.Transaction;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.PlanCheckEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.sql.QueryPlanner;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream is created after all event streams of a temporal join have been closed. */
 class SuccessorStreamTest {
-    private static final String JOIN = " FROM readings r LEFT JOIN labels FOR SYSTEM_TIME AS OF r.ts AS l ON l.id = r.stream_id";
+    private static final String JOIN =
+            " FROM readings r LEFT JOIN labels FOR SYSTEM_TIME AS OF r.ts AS l ON l.id = r.stream_id";
     private static final String DISTANT_BOUNDARY = "2200-01-01T00:00:00Z";
 
     private final ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
@@ -40,8 +43,10 @@ class SuccessorStreamTest {
 
     @Test
     void lastWindowOfTheClosedStreamIsStableBeforeTheNextStreamExists() {
-        RecordReader reader = createQuery(DISTANT_BOUNDARY, "WITH labelled AS (SELECT r.ts" + JOIN + ") SELECT COUNT(*)"
-                + " FROM TABLE(TUMBLE(TABLE labelled, DESCRIPTOR(ts), INTERVAL '10' SECOND)) GROUP BY window_start, window_end");
+        RecordReader reader = createQuery(
+                DISTANT_BOUNDARY,
+                "WITH labelled AS (SELECT r.ts" + JOIN + ") SELECT COUNT(*)"
+                        + " FROM TABLE(TUMBLE(TABLE labelled, DESCRIPTOR(ts), INTERVAL '10' SECOND)) GROUP BY window_start, window_end");
         closeFirstStream();
         assertThat(reader.formatStableValues()).containsExactly("[1]");
         assertThat(script.listFragments("q")).allMatch(fragment -> fragment.state() == FeedState.STABLE);
@@ -73,12 +78,29 @@ class SuccessorStreamTest {
         QueryEntry query = script.cluster.getCatalog().get(QueryEntry.KIND, "q");
         String name = PlanCheckEntry.formatName(query);
         Transaction transaction = Transaction.create();
-        transaction.put(PlanCheckEntry.KIND, name, new PlanCheckEntry(QueryPlanner.VERSION, "", false, false));
+        transaction.put(PlanCheckEntry.KIND, name, new PlanCheckEntry(QueryPlanner.VERSION, "", false, false, false));
         script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
         closeFirstStream();
 
         assertThat(createStream(2)).isEqualTo(3600 * SECOND);
-        assertThat(script.cluster.getCatalog().get(PlanCheckEntry.KIND, name).awaitsEventStream()).isTrue();
+        assertThat(script.cluster.getCatalog().get(PlanCheckEntry.KIND, name).awaitsEventStream())
+                .isTrue();
+    }
+
+    @Test
+    void joinThatAnEarlierReleaseMadeIgnoreNewStreamsFails() {
+        RecordReader reader = createQuery("1970-01-01T01:00:00Z", "SELECT r.stream_id" + JOIN);
+        closeFirstStream();
+        QueryEntry query = script.cluster.getCatalog().get(QueryEntry.KIND, "q");
+        List<QueryEntry.ScanAssignment> scans = new ArrayList<>(query.scans());
+        scans.set(0, new QueryEntry.ScanAssignment(scans.getFirst().deadlineNanos(), 0));
+        Transaction transaction = Transaction.create();
+        transaction.put(QueryEntry.KIND, "q", query.withScans(scans));
+        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+
+        script.world.runFor(20 * SECOND);
+
+        assertThat(reader.getFailure()).contains("earlier release");
     }
 
     private RecordReader createQuery(String versionBoundary, String select) {
@@ -97,6 +119,11 @@ class SuccessorStreamTest {
     /** Returns the start of the stream. */
     private long createStream(int stream) {
         script.createStream(READINGS, stream);
-        return script.cluster.getCatalog().get(TableEntry.KIND, READINGS).streams().getLast().start();
+        return script.cluster
+                .getCatalog()
+                .get(TableEntry.KIND, READINGS)
+                .streams()
+                .getLast()
+                .start();
     }
 }

@@ -11,7 +11,6 @@ import org.australis.catalog.metadata.TrimLimitEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replaces a query with an unbounded lookback whose new version cannot read all of the old one's input. */
 class UnboundedReplacementTest {
@@ -48,7 +47,8 @@ class UnboundedReplacementTest {
     void replacementResetsStateOverExpiredInputOnlyIfItGivesAStart(String select) {
         ScriptedCluster script = startQueryOverExpiredInput(select);
 
-        assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select))
+        assertThatThrownBy(() ->
+                        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (max_delay = '5s') AS " + select))
                 .hasMessageContaining("give a start of at least");
         script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:08Z') AS " + select);
         script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + select);
@@ -67,7 +67,6 @@ class UnboundedReplacementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N560", withExceptions = AssertionError.class)
     void replacementWithTheSameSqlKeepsStateOverExpiredInput() {
         String select = "SELECT amount FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '6.5' SECOND))";
         ScriptedCluster script = startQueryOverExpiredInput(select);

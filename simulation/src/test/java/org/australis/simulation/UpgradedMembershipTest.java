@@ -123,7 +123,7 @@ class UpgradedMembershipTest {
     }
 
     @Test
-    void planWithALongLookbackIsReplacedWithoutReadingALongBacklog() {
+    void planWithALongLookbackIsReplacedAtTheLatestInput() {
         script.createStream(READINGS, 1);
         RecordReader reader = script.createQuery(
                 "cells",
@@ -139,15 +139,37 @@ class UpgradedMembershipTest {
                         .getCatalog()
                         .get(QueryEntry.KIND, "cells")
                         .span()
-                        .inputFrom())
-                .isEqualTo(6900 * SECOND);
-        assertThat(script.showQueries()).map(row -> row.get(1)).containsExactly("outdated", "finishing");
+                        .from())
+                .isEqualTo(7200 * SECOND);
 
         script.commitSegment(1, 7200, 11_000, new Reading(8000, 1), new Reading(10_500, 1), new Reading(10_900, 1));
         script.world.runFor(20 * SECOND);
 
         assertThat(reader.formatStableValues()).containsExactly("[1]", "[2]", "[3]", "[3]", "[3]");
         assertThat(script.showQueries()).map(row -> row.get(1)).containsExactly("running", "replaced");
+    }
+
+    @Test
+    void planThatCannotBeReplacedHasNoLaterOutputAndIsContinuedWithoutAGap() {
+        script.createStream(READINGS, 1);
+        String select = "SELECT COUNT(HEALPIX(8, amount, amount)) AS cell_count"
+                + " FROM TABLE(SESSION(TABLE readings, DESCRIPTOR(ts), INTERVAL '3' SECOND)) GROUP BY window_start, window_end";
+        RecordReader reader = script.createQuery("cells", "replicas = 2", select);
+        script.commitSegment(1, 0, 10, new Reading(1, 1), new Reading(9, 1));
+        Transaction transaction = Transaction.create();
+        putFormerPlan(transaction, "cells");
+        commitTransaction(transaction);
+        script.world.runFor(5 * SECOND);
+
+        script.commitSegment(1, 10, 20, new Reading(11, 1));
+        script.world.runFor(10 * SECOND);
+        assertThat(reader.getFrontier()).isEqualTo(10 * SECOND);
+        assertThat(reader.getFailure()).contains("its plan is from an earlier release");
+
+        script.cluster.executeSql("CREATE OR REPLACE QUERY cells AS " + select);
+        RecordReader laterReader = script.subscribe("cells", 0);
+        script.waitUntilStable(laterReader, 20);
+        assertThat(laterReader.formatStableValues()).containsExactly("[1]", "[2]");
     }
 
     private void putFormerPlan(Transaction transaction, String name) {

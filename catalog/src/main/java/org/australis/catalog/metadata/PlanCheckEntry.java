@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param isReplaceable whether the cluster can replace an outdated version by itself
  * @param awaitsEventStream whether the versions of a temporal join cannot have advanced the stable output beyond its closed event
  *     streams. Up to 8c515bd9 they did, so a query of such a release has false until it reads a new event stream.
+ * @param isStopped whether a fence has ended the output of an outdated version that is not replaceable
  */
-public record PlanCheckEntry(int plannerVersion, String problem, boolean isReplaceable, boolean awaitsEventStream) {
+public record PlanCheckEntry(
+        int plannerVersion, String problem, boolean isReplaceable, boolean awaitsEventStream, boolean isStopped) {
     public static final CatalogKind<PlanCheckEntry> KIND = new CatalogKind<>("plan_check", PlanCheckEntry.class);
 
     public static String formatName(QueryEntry version) {
@@ -26,7 +28,11 @@ public record PlanCheckEntry(int plannerVersion, String problem, boolean isRepla
     }
 
     public PlanCheckEntry markAwaitingEventStream() {
-        return new PlanCheckEntry(plannerVersion, problem, isReplaceable, true);
+        return new PlanCheckEntry(plannerVersion, problem, isReplaceable, true, isStopped);
+    }
+
+    public PlanCheckEntry markStopped() {
+        return new PlanCheckEntry(plannerVersion, problem, isReplaceable, awaitsEventStream, true);
     }
 
     /** Returns why {@code query}, or an earlier version of it that still produces output, is outdated. Otherwise returns empty. */

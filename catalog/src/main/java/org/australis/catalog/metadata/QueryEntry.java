@@ -2,9 +2,11 @@ package org.australis.catalog.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A placed query, stored under its name. {@code scans} and {@code stages} are parallel to those of the plan. A deadline
@@ -202,7 +204,7 @@ public record QueryEntry(
                 new ArrayList<>(stages.get(stage).replicasByPartition());
         replicasByPartition.set(partition, replicas);
         List<StageAssignment> nextStages = new ArrayList<>(stages);
-        nextStages.set(stage, new StageAssignment(stages.get(stage).deadlineNanos(), replicasByPartition));
+        nextStages.set(stage, stages.get(stage).withReplicas(replicasByPartition));
         return new QueryEntry(
                 id,
                 name,
@@ -235,6 +237,27 @@ public record QueryEntry(
      * A stage.
      *
      * @param replicasByPartition the nodes of each fragment; replica i of every fragment belongs to chain i
+     * @param formerNodes the nodes of all earlier assignments; null if a release up to 8c515bd9 placed the stage
      */
-    public record StageAssignment(long deadlineNanos, List<List<String>> replicasByPartition) {}
+    public record StageAssignment(
+            long deadlineNanos,
+            List<List<String>> replicasByPartition,
+            @Nullable List<String> formerNodes) {
+        public StageAssignment(long deadlineNanos, List<List<String>> replicasByPartition) {
+            this(deadlineNanos, replicasByPartition, List.of());
+        }
+
+        StageAssignment withReplicas(List<List<String>> nextReplicasByPartition) {
+            return new StageAssignment(
+                    deadlineNanos,
+                    nextReplicasByPartition,
+                    formerNodes == null
+                            ? null
+                            : Stream.concat(
+                                            formerNodes.stream(),
+                                            replicasByPartition.stream().flatMap(List::stream))
+                                    .distinct()
+                                    .toList());
+        }
+    }
 }

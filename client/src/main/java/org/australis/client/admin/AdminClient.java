@@ -27,6 +27,7 @@ import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.CallerCheck;
 import org.australis.transport.rpc.HedgedCall;
 import org.australis.transport.rpc.RemoteScript;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls {@link AdminMethods} on whichever node answers, preferring the client's region. Call it on the endpoint's event
@@ -57,9 +58,14 @@ public final class AdminClient {
 
     /** Runs statements. They are sent once: after UNAVAILABLE, any prefix of them may have taken effect. */
     public CompletableFuture<SqlResponse> executeSql(String sql) {
+        return executeSql(sql, null);
+    }
+
+    /** See {@link AdminMethods.SqlRequest} for {@code catalogVersion}. */
+    public CompletableFuture<SqlResponse> executeSql(String sql, @Nullable Long catalogVersion) {
         return selectNode()
-                .thenCompose(node ->
-                        RemoteScript.execute(endpoint, node, AdminMethods.EXECUTE_SQL, sql, tokenHash, upstreamCheck));
+                .thenCompose(node -> RemoteScript.execute(
+                        endpoint, node, AdminMethods.EXECUTE_SQL, sql, tokenHash, catalogVersion, upstreamCheck));
     }
 
     /** Loads a reference table. Loading the same rows again succeeds, so the caller may retry after UNAVAILABLE. */

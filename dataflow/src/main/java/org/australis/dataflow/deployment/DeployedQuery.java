@@ -71,10 +71,10 @@ public final class DeployedQuery {
     }
 
     public Catalog getCatalog() {
-return catalog;
-}
+        return catalog;
+    }
 
-public QueryEntry getEntry() {
+    public QueryEntry getEntry() {
         return entry;
     }
 

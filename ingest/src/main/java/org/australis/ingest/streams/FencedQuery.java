@@ -1,18 +1,18 @@
 package org.australis.ingest.streams;
 
-import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.engine.plan.QueryPlan;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 
 /** A query with the streams that it reads in {@code snapshot}. It computes how fences limit the query's stable output. */
 public record FencedQuery(CatalogSnapshot snapshot, QueryEntry query, QueryStreams streams) {
@@ -24,7 +24,8 @@ public record FencedQuery(CatalogSnapshot snapshot, QueryEntry query, QueryStrea
     public List<PartitionId> listPartitions() {
         return IntStream.range(0, query.scans().size())
                 .boxed()
-                .flatMap(scan -> listStreams(scan).stream().map(stream -> new PartitionId(getTable(scan), stream.region())))
+                .flatMap(scan ->
+                        listStreams(scan).stream().map(stream -> new PartitionId(getTable(scan), stream.region())))
                 .distinct()
                 .toList();
     }

@@ -1,17 +1,17 @@
 package org.australis.ingest.streams;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Map;
-import org.australis.catalog.metadata.TableEntry;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
@@ -89,18 +89,28 @@ public final class PartitionCaller {
      * @return the results by table
      */
     public CompletableFuture<Map<String, TableFence>> requestFences(
-            RpcMethod<StreamMethods.FenceRequest, StreamMethods.FenceResult> method, CatalogSnapshot snapshot, List<PartitionEntry> partitions, long timeoutNanos) {
+            RpcMethod<StreamMethods.FenceRequest, StreamMethods.FenceResult> method,
+            CatalogSnapshot snapshot,
+            List<PartitionEntry> partitions,
+            long timeoutNanos) {
         return Futures.collectAll(partitions.stream()
                         .map(entry -> {
                             String table = entry.id().table();
                             long version = snapshot.get(TableEntry.KIND, table).membershipVersion() + 1;
-                            return call(entry, method, new StreamMethods.FenceRequest(entry.id(), version), timeoutNanos)
+                            return call(
+                                            entry,
+                                            method,
+                                            new StreamMethods.FenceRequest(entry.id(), version),
+                                            timeoutNanos)
                                     .thenApply(result -> Map.entry(table, result));
                         })
                         .toList())
                 .thenApply(results -> results.stream()
-                        .collect(Collectors.groupingBy(Map.Entry::getKey, Collectors.mapping(
-                                Map.Entry::getValue, Collectors.collectingAndThen(Collectors.toList(), TableFence::new)))));
+                        .collect(Collectors.groupingBy(
+                                Map.Entry::getKey,
+                                Collectors.mapping(
+                                        Map.Entry::getValue,
+                                        Collectors.collectingAndThen(Collectors.toList(), TableFence::new)))));
     }
 
     /**
@@ -109,24 +119,36 @@ public final class PartitionCaller {
      */
     public CompletableFuture<Long> fetchLatestTime(List<PartitionEntry> partitions, long timeoutNanos) {
         List<CompletableFuture<SiteTimes>> calls = partitions.stream()
-                .map(entry -> describePartition(entry, false, timeoutNanos).thenApply(StreamMethods.Description::latest))
+                .map(entry ->
+                        describePartition(entry, false, timeoutNanos).thenApply(StreamMethods.Description::latest))
                 .toList();
         return collectAnswers(calls)
-                .thenCompose(answers -> answers.size() == calls.size() || SiteTimes.resolveLatest(answers) == Timestamps.BEGINNING
-                        ? Futures.collectAll(calls)
-                        : hasActiveInput(IntStream.range(0, calls.size()).filter(index -> !calls.get(index).isCompletedExceptionally()).mapToObj(partitions::get).toList(), timeoutNanos)
-                                .thenCompose(isCurrent -> isCurrent ? CompletableFuture.completedFuture(answers) : Futures.collectAll(calls)))
+                .thenCompose(answers ->
+                        answers.size() == calls.size() || SiteTimes.resolveLatest(answers) == Timestamps.BEGINNING
+                                ? Futures.collectAll(calls)
+                                : hasActiveInput(
+                                                IntStream.range(0, calls.size())
+                                                        .filter(index -> !calls.get(index)
+                                                                .isCompletedExceptionally())
+                                                        .mapToObj(partitions::get)
+                                                        .toList(),
+                                                timeoutNanos)
+                                        .thenCompose(isCurrent -> isCurrent
+                                                ? CompletableFuture.completedFuture(answers)
+                                                : Futures.collectAll(calls)))
                 .thenApply(SiteTimes::resolveLatest);
     }
 
     private CompletableFuture<Boolean> hasActiveInput(List<PartitionEntry> partitions, long timeoutNanos) {
-        return collectAnswers(partitions.stream().map(entry -> call(entry, StreamMethods.GET_BOUNDARIES, entry.id(), timeoutNanos)).toList())
+        return collectAnswers(partitions.stream()
+                        .map(entry -> call(entry, StreamMethods.GET_BOUNDARIES, entry.id(), timeoutNanos))
+                        .toList())
                 .thenApply(answers -> answers.stream()
                         .flatMap(answer -> answer.activeBoundaries().values().stream())
                         .anyMatch(boundary -> boundary != Timestamps.BEGINNING));
     }
 
-/** Returns the results of the {@code calls} that succeed. */
+    /** Returns the results of the {@code calls} that succeed. */
     private static <R> CompletableFuture<List<R>> collectAnswers(List<CompletableFuture<R>> calls) {
         return Futures.collectAll(calls.stream()
                         .map(call -> call.thenApply(Optional::of).exceptionally(_ -> Optional.empty()))
@@ -137,7 +159,9 @@ public final class PartitionCaller {
     /** Describes each partition that has a member which answers within the timeout. The future does not fail. */
     public CompletableFuture<List<StreamMethods.Description>> describePartitions(
             List<PartitionEntry> partitions, boolean includeStreams, long timeoutNanos) {
-        return collectAnswers(partitions.stream().map(entry -> describePartition(entry, includeStreams, timeoutNanos)).toList());
+        return collectAnswers(partitions.stream()
+                .map(entry -> describePartition(entry, includeStreams, timeoutNanos))
+                .toList());
     }
 
     /** If no member answers, the standbys describe the streams, so that a source in their region can start during a split. */

@@ -1,6 +1,5 @@
 package org.australis.ingest.streams;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
@@ -28,8 +28,9 @@ record QueryInput(Map<PartitionId, Set<String>> streams, Map<PartitionId, Set<St
     /** Returns the distinct inputs of the queries that read {@code partition}. It is pure and may be slow. */
     static List<QueryInput> listInputs(CatalogSnapshot snapshot, PartitionId partition) {
         return TableReaders.listQueries(snapshot, partition.table()).stream()
-                .flatMap(query -> Stream.of(List.of(query), listVersionsFrom(snapshot, query)).distinct())
-.map(versions -> findInput(snapshot, versions))
+                .flatMap(query -> Stream.of(List.of(query), listVersionsFrom(snapshot, query))
+                        .distinct())
+                .map(versions -> findInput(snapshot, versions))
                 .filter(input -> input.streams().containsKey(partition))
                 .distinct()
                 .toList();
@@ -89,10 +90,14 @@ record QueryInput(Map<PartitionId, Set<String>> streams, Map<PartitionId, Set<St
 
     /** Returns {@code version} and its successors. Their output waits for it, so its paused streams follow their streams too. */
     private static List<QueryEntry> listVersionsFrom(CatalogSnapshot snapshot, QueryEntry version) {
-        QueryEntry latest = version.span().to() == Timestamps.END ? null : snapshot.find(QueryEntry.KIND, version.resolveQueryName());
+        QueryEntry latest = version.span().to() == Timestamps.END
+                ? null
+                : snapshot.find(QueryEntry.KIND, version.resolveQueryName());
         return latest == null || version.isRepair()
                 ? List.of(version)
-                : latest.listVersions(snapshot).stream().dropWhile(other -> other.id() != version.id()).toList();
+                : latest.listVersions(snapshot).stream()
+                        .dropWhile(other -> other.id() != version.id())
+                        .toList();
     }
 
     private static QueryInput findInput(CatalogSnapshot snapshot, List<QueryEntry> versions) {
@@ -115,5 +120,5 @@ record QueryInput(Map<PartitionId, Set<String>> streams, Map<PartitionId, Set<St
                 }
             }
         }
-}
+    }
 }

@@ -1,10 +1,5 @@
 package org.australis.ingest.streams;
 
-import java.util.function.IntFunction;
-import java.util.function.Function;
-import org.australis.core.time.Span;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,11 +7,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
@@ -118,8 +118,13 @@ public final class StreamCoordinator {
 
     public CompletableFuture<StreamMethods.FenceResult> probeFence(StreamMethods.FenceRequest request) {
         PartitionState logged = store.getLogged();
-        return describeFence(getPrimaryForFence(), request, new PartitionState.Fence(
-                request.membershipVersion(), logged.computeCompleteTime(), logged.findStreams(StreamState.CLOSED)));
+        return describeFence(
+                getPrimaryForFence(),
+                request,
+                new PartitionState.Fence(
+                        request.membershipVersion(),
+                        logged.computeCompleteTime(),
+                        logged.findStreams(StreamState.CLOSED)));
     }
 
     private Primary getPrimaryForFence() {
@@ -139,7 +144,8 @@ public final class StreamCoordinator {
     }
 
     /** Completes once everything that is logged has been committed. */
-    private CompletableFuture<StreamMethods.FenceResult> describeFence(Primary primary, StreamMethods.FenceRequest request, PartitionState.Fence fence) {
+    private CompletableFuture<StreamMethods.FenceResult> describeFence(
+            Primary primary, StreamMethods.FenceRequest request, PartitionState.Fence fence) {
         PartitionState logged = store.getLogged();
         List<StreamMethods.FencedStream> streams = new ArrayList<>();
         for (StreamProgress stream : logged.getStreams()) {
@@ -223,21 +229,41 @@ public final class StreamCoordinator {
         return primary.awaitCommit().thenApply(_ -> new StreamMethods.Holes(request.id(), spansByStream));
     }
 
-    /** Returns the parts of {@code holes} that are abandoned afterwards. */
+    /** Returns the parts of {@code holes} that are abandoned afterwards. It also ends the restore time of their streams. */
     public CompletableFuture<StreamMethods.Holes> abandonHoles(StreamMethods.Holes holes) {
         member.recordDemand();
         Primary primary = getPrimary();
         PartitionState logged = store.getLogged();
         BitSet streams = new BitSet();
-        holes.spansByStream().keySet().stream().mapToInt(logged::findStreamIndex).filter(index -> index >= 0).forEach(streams::set);
-        Function<StreamProgress, Stream<Span>> requestedSpans = stream -> holes.spansByStream().getOrDefault(stream.getDefinition().name(), List.of()).stream();
-        abandonSpans(primary, streams, index -> requestedSpans.apply(logged.getStream(index))
-                .flatMap(span -> logged.getStream(index).getCoverage().findGaps(span.from(), span.to()).stream())
-                .toList());
+        holes.spansByStream().keySet().stream()
+                .mapToInt(logged::findStreamIndex)
+                .filter(index -> index >= 0)
+                .forEach(streams::set);
+        Function<StreamProgress, Stream<Span>> requestedSpans = stream ->
+                holes.spansByStream().getOrDefault(stream.getDefinition().name(), List.of()).stream();
+        abandonSpans(
+                primary,
+                streams,
+                index -> requestedSpans
+                        .apply(logged.getStream(index))
+                        .flatMap(
+                                span -> logged.getStream(index).getCoverage().findGaps(span.from(), span.to()).stream())
+                        .toList());
+        BitSet restoredStreams = new BitSet();
+        streams.stream().filter(index -> logged.getStream(index).isRestored()).forEach(restoredStreams::set);
+        if (!restoredStreams.isEmpty()) {
+            primary.append(new LogEntry.RestoreTimeChange(restoredStreams, Timestamps.BEGINNING));
+        }
+
         Map<String, List<Span>> spansByStream = new TreeMap<>();
-        streams.stream().mapToObj(logged::getStream).forEach(stream -> spansByStream.put(
-                stream.getDefinition().name(),
-                requestedSpans.apply(stream).flatMap(span -> stream.getAbandonedSpans().intersect(span.from(), span.to()).stream()).toList()));
+        streams.stream()
+                .mapToObj(logged::getStream)
+                .forEach(stream -> spansByStream.put(
+                        stream.getDefinition().name(),
+                        requestedSpans
+                                .apply(stream)
+                                .flatMap(span -> stream.getAbandonedSpans().intersect(span.from(), span.to()).stream())
+                                .toList()));
         return primary.awaitCommit().thenApply(_ -> new StreamMethods.Holes(holes.id(), spansByStream));
     }
 
@@ -253,7 +279,7 @@ public final class StreamCoordinator {
 
     private static void abandonSpans(Primary primary, BitSet streams, IntFunction<List<Span>> spanFinder) {
         for (StreamSpan hole : StreamSpan.collect(streams, spanFinder)) {
-primary.append(LogEntry.Segment.createEmpty(hole.streams(), hole.from(), hole.to(), true));
+            primary.append(LogEntry.Segment.createEmpty(hole.streams(), hole.from(), hole.to(), true));
         }
     }
 

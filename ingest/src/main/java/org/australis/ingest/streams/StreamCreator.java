@@ -1,17 +1,14 @@
 package org.australis.ingest.streams;
 
-import java.util.stream.Collectors;
 import java.util.HashSet;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import org.australis.protocol.RpcMethod;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
@@ -30,11 +27,13 @@ import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.NewStream;
 import org.australis.ingest.replication.Probes;
 import org.australis.ingest.replication.ReplicaSetPlanner;
+import org.australis.ingest.streams.StreamMethods.FenceRequest;
+import org.australis.ingest.streams.StreamMethods.FenceResult;
+import org.australis.protocol.RpcMethod;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.CallerCheck;
-import org.australis.ingest.streams.StreamMethods.FenceRequest;
-import org.australis.ingest.streams.StreamMethods.FenceResult;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,7 +123,8 @@ public final class StreamCreator {
     }
 
     /** A first pass only probes, so that no fence stays open while the statement waits for a partition that does not answer. */
-    private CompletableFuture<List<TableEntry.Stream>> createAtFence(CatalogSnapshot snapshot, TableReaders readers, List<PartitionEntry> newPartitions) {
+    private CompletableFuture<List<TableEntry.Stream>> createAtFence(
+            CatalogSnapshot snapshot, TableReaders readers, List<PartitionEntry> newPartitions) {
         FencedAttempt attempt = new FencedAttempt(snapshot, readers, newPartitions);
         return attempt.findConstraint(StreamMethods.PROBE_FENCE)
                 .thenCompose(_ -> attempt.findConstraint(StreamMethods.FENCE))
@@ -133,19 +133,24 @@ public final class StreamCreator {
 
     /** Returns the latest event time of the table's partitions that answer. */
     private CompletableFuture<Long> fetchLatestTime(CatalogSnapshot snapshot) {
-        return caller.describePartitions(PartitionCaller.listPartitions(snapshot, tableName), false, endpoint.timeouts().sessionTimeoutNanos())
-                .thenApply(descriptions -> SiteTimes.resolveLatest(descriptions.stream().map(StreamMethods.Description::latest).toList()));
+        return caller.describePartitions(
+                        PartitionCaller.listPartitions(snapshot, tableName),
+                        false,
+                        endpoint.timeouts().sessionTimeoutNanos())
+                .thenApply(descriptions -> SiteTimes.resolveLatest(descriptions.stream()
+                        .map(StreamMethods.Description::latest)
+                        .toList()));
     }
 
     private CompletableFuture<List<TableEntry.Stream>> createWithoutReaders(
             CatalogSnapshot snapshot, TableEntry table, List<PartitionEntry> newPartitions) {
         return fetchLatestTime(snapshot).thenCompose(latestTime -> {
-List<TableEntry.Stream> created =
-                            resolveStreams(Timestamps.BEGINNING, latestTime, table.membershipVersion());
-                    Transaction transaction = StreamDefinitions.createTableUpdate(
-                            snapshot, table, table.membershipVersion(), StreamDefinitions.mergeStreams(table, created));
-                    return submitCreation(snapshot, transaction, newPartitions, created);
-                });
+            List<TableEntry.Stream> created =
+                    resolveStreams(Timestamps.BEGINNING, latestTime, table.membershipVersion());
+            Transaction transaction = StreamDefinitions.createTableUpdate(
+                    snapshot, table, table.membershipVersion(), StreamDefinitions.mergeStreams(table, created));
+            return submitCreation(snapshot, transaction, newPartitions, created);
+        });
     }
 
     /** Fences more partitions until every matching query is limited, or is known to have ended. */
@@ -177,27 +182,35 @@ List<TableEntry.Stream> created =
                 return fenceReadPartitions(method);
             }
             return requestFences(method, Set.of(tableName), List.of(home)).thenCompose(constraint -> {
-                long minStart = Math.max(constraint.minStart(), getFence().findOutputLimit(table.streams()).orElse(Timestamps.END));
-                // Streams that are closed or far ahead give no useful start, and other regions may allow an earlier one.
+                long minStart = Math.max(
+                        constraint.minStart(),
+                        getFence().findOutputLimit(table.streams()).orElse(Timestamps.END));
+                // Streams that are closed or far ahead give no useful start, and other regions may allow an earlier
+                // one.
                 return constraint.unlimitedQueries().isEmpty() && !getFence().isImplausible(minStart)
                         ? CompletableFuture.completedFuture(new TableReaders.Constraint(minStart, List.of()))
                         : fenceReadPartitions(method);
             });
         }
 
-        private CompletableFuture<TableReaders.Constraint> fenceReadPartitions(RpcMethod<FenceRequest, FenceResult> method) {
+        private CompletableFuture<TableReaders.Constraint> fenceReadPartitions(
+                RpcMethod<FenceRequest, FenceResult> method) {
             if (tableLatestTime == null) {
                 tableLatestTime = fetchLatestTime(snapshot);
             }
             // A query retains no rows in a partition until it reads a stream there.
             long trimLimit = TrimLimitEntry.findLimit(snapshot, tableName);
-            return tableLatestTime.thenCombine(fenceTables(method, Set.of(tableName)), (latestTime, constraint) -> new TableReaders.Constraint(
-                    LongStream.of(latestTime, getFence().resolveLatestTime(), trimLimit).reduce(constraint.minStart(), Math::max),
-                    constraint.unlimitedQueries()));
+            return tableLatestTime.thenCombine(
+                    fenceTables(method, Set.of(tableName)),
+                    (latestTime, constraint) -> new TableReaders.Constraint(
+                            LongStream.of(latestTime, getFence().resolveLatestTime(), trimLimit)
+                                    .reduce(constraint.minStart(), Math::max),
+                            constraint.unlimitedQueries()));
         }
 
         /** Fences the partitions of {@code names} that a matching query reads or that get a new stream. */
-        private CompletableFuture<TableReaders.Constraint> fenceTables(RpcMethod<FenceRequest, FenceResult> method, Set<String> names) {
+        private CompletableFuture<TableReaders.Constraint> fenceTables(
+                RpcMethod<FenceRequest, FenceResult> method, Set<String> names) {
             Set<PartitionId> ids = new HashSet<>(readers.listPartitions());
             streams.forEach(stream -> ids.add(new PartitionId(tableName, stream.region())));
             List<PartitionEntry> partitions = snapshot.list(PartitionEntry.KIND).stream()
@@ -209,7 +222,9 @@ List<TableEntry.Stream> created =
                         .map(QueryPlan.Scan::table)
                         .filter(name -> !fencesByTable.containsKey(name))
                         .collect(Collectors.toSet());
-                return otherTables.isEmpty() ? CompletableFuture.completedFuture(constraint) : fenceTables(method, otherTables);
+                return otherTables.isEmpty()
+                        ? CompletableFuture.completedFuture(constraint)
+                        : fenceTables(method, otherTables);
             });
         }
 
@@ -238,21 +253,25 @@ List<TableEntry.Stream> created =
             }
             readers.listAwaitedTables().forEach(name -> transaction.requireUnchanged(snapshot, TableEntry.KIND, name));
             readers.putEventStreamMarks(snapshot, transaction);
-for (QueryEntry query : constraint.unlimitedQueries()) {
+            for (QueryEntry query : constraint.unlimitedQueries()) {
                 transaction.requireUnchanged(snapshot, QueryEntry.KIND, query.name());
                 transaction.put(QueryEntry.KIND, query.name(), readers.markEnded(snapshot, query, fencesByTable));
             }
             return submitCreation(snapshot, transaction, newPartitions, created);
         }
 
-        private CompletableFuture<TableReaders.Constraint> requestFences(RpcMethod<FenceRequest, FenceResult> method, Set<String> names, List<PartitionEntry> partitions) {
+        private CompletableFuture<TableReaders.Constraint> requestFences(
+                RpcMethod<FenceRequest, FenceResult> method, Set<String> names, List<PartitionEntry> partitions) {
             if (method.equals(StreamMethods.FENCE)) {
-                names.forEach(name -> fenceVersionsByTable.put(name, snapshot.get(TableEntry.KIND, name).membershipVersion() + 1));
+                names.forEach(name -> fenceVersionsByTable.put(
+                        name, snapshot.get(TableEntry.KIND, name).membershipVersion() + 1));
             }
-            return caller.requestFences(method, snapshot, partitions, PartitionCaller.COMMIT_TIMEOUT_NANOS).thenCompose(fences -> {
-                names.forEach(name -> fencesByTable.put(name, fences.getOrDefault(name, new TableFence(List.of()))));
-                return endpoint.scheduler().offload(() -> readers.computeConstraint(fencesByTable));
-            });
+            return caller.requestFences(method, snapshot, partitions, PartitionCaller.COMMIT_TIMEOUT_NANOS)
+                    .thenCompose(fences -> {
+                        names.forEach(
+                                name -> fencesByTable.put(name, fences.getOrDefault(name, new TableFence(List.of()))));
+                        return endpoint.scheduler().offload(() -> readers.computeConstraint(fencesByTable));
+                    });
         }
 
         private TableFence getFence() {

@@ -1,10 +1,10 @@
 package org.australis.ingest.streams;
 
-import org.australis.core.time.Span;
 import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.time.Span;
 import org.australis.ingest.StreamState;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus;
@@ -26,7 +26,8 @@ public final class StreamMethods {
             new RpcMethod<>("ingest_get_retained_from", RetentionRequest.class, Long.class);
 
     /** Has the outcome that {@link #FENCE} would have, but logs nothing, and so delays no query. */
-    public static final RpcMethod<FenceRequest, FenceResult> PROBE_FENCE = new RpcMethod<>("ingest_probe_fence", FenceRequest.class, FenceResult.class);
+    public static final RpcMethod<FenceRequest, FenceResult> PROBE_FENCE =
+            new RpcMethod<>("ingest_probe_fence", FenceRequest.class, FenceResult.class);
 
     public static final RpcMethod<FenceRequest, FenceResult> FENCE =
             new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
@@ -37,10 +38,12 @@ public final class StreamMethods {
             new RpcMethod<>("ingest_change_state", StateRequest.class, ClosedStreams.class);
     public static final RpcMethod<StateRequest, ClosedStreams> LIST_CLOSED =
             new RpcMethod<>("ingest_list_closed", StateRequest.class, ClosedStreams.class);
-    public static final RpcMethod<StateRequest, Holes> LIST_HOLES = new RpcMethod<>("ingest_list_holes", StateRequest.class, Holes.class);
+    public static final RpcMethod<StateRequest, Holes> LIST_HOLES =
+            new RpcMethod<>("ingest_list_holes", StateRequest.class, Holes.class);
 
     /** Abandons the parts of the listed spans that are still absent, so a delayed request affects no later hole. */
-    public static final RpcMethod<Holes, Holes> ABANDON_HOLES = new RpcMethod<>("ingest_abandon_holes", Holes.class, Holes.class);
+    public static final RpcMethod<Holes, Holes> ABANDON_HOLES =
+            new RpcMethod<>("ingest_abandon_holes", Holes.class, Holes.class);
 
     /** Any holder answers. */
     public static final RpcMethod<PartitionId, Boolean> FORCE_TRUST =

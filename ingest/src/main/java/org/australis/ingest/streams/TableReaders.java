@@ -1,8 +1,5 @@
 package org.australis.ingest.streams;
 
-import org.australis.catalog.metadata.PartitionId;
-import org.australis.catalog.metadata.PlanCheckEntry;
-import org.australis.catalog.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +10,10 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
@@ -58,12 +58,14 @@ final class TableReaders {
 
     private final String table;
     private final List<Match> matches;
- private final Set<PartitionId> partitions;
+    private final Set<PartitionId> partitions;
 
     private TableReaders(String table, List<Match> matches) {
         this.table = table;
         this.matches = matches;
- partitions = matches.stream().flatMap(match -> match.reader().listPartitions().stream()).collect(Collectors.toSet());
+        partitions = matches.stream()
+                .flatMap(match -> match.reader().listPartitions().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the queries that scan {@code table} and may still compute output. */
@@ -123,7 +125,10 @@ final class TableReaders {
     void putEventStreamMarks(CatalogSnapshot snapshot, Transaction transaction) {
         for (Match match : matches) {
             PlanCheckEntry check = PlanCheckEntry.find(snapshot, match.getQuery());
-            if (check != null && !check.awaitsEventStream() && !match.hasEnded() && !match.reader().readsVersions(match.scan())) {
+            if (check != null
+                    && !check.awaitsEventStream()
+                    && !match.hasEnded()
+                    && !match.reader().readsVersions(match.scan())) {
                 String name = PlanCheckEntry.formatName(match.getQuery());
                 transaction.requireUnchanged(snapshot, PlanCheckEntry.KIND, name);
                 transaction.put(PlanCheckEntry.KIND, name, check.markAwaitingEventStream());

@@ -63,6 +63,7 @@ public final class AdminService {
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
+    private final PurgeConfirmer purges;
     private final ScriptRunner scriptRunner;
     private final RecentScripts scripts;
 
@@ -75,10 +76,12 @@ public final class AdminService {
         this.catalog = catalog;
         this.scripts = new RecentScripts(endpoint.scheduler());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
-        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, streams, statusFetcher);
+        this.purges = new PurgeConfirmer(endpoint, catalog);
+        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, purges, streams, statusFetcher);
     }
 
     public void start() {
+        purges.start();
         Rpc rpc = endpoint.rpc();
         rpc.register(
                 AdminMethods.PING,
@@ -112,7 +115,8 @@ public final class AdminService {
                         REQUEST_OVERHEAD_BYTES
                                 + (long) SCRIPT_BYTES_PER_CHARACTER
                                         * request.sql().length(),
-                        () -> runner.apply(request, new ScriptGuard(endpoint, tokenHash, check))));
+                        () -> runner.apply(
+                                request, new ScriptGuard(endpoint, tokenHash, request.catalogVersion(), check))));
     }
 
     private CompletableFuture<SqlResponse> coordinateSql(SqlRequest request, ScriptGuard guard) {
@@ -133,6 +137,7 @@ public final class AdminService {
                                             COORDINATE_SQL,
                                             request.sql(),
                                             guard.getTokenHash(),
+                                            request.catalogVersion(),
                                             guard.getCallerCheck());
                         }));
     }

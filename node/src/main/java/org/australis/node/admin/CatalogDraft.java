@@ -10,6 +10,7 @@ import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.ReleasedNameEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
@@ -80,13 +81,28 @@ final class CatalogDraft implements SqlCatalog {
         putCompanionEntry(
                 PlanCheckEntry.KIND,
                 PlanCheckEntry.formatName(version),
-                new PlanCheckEntry(QueryPlanner.VERSION, "", false, true));
+                new PlanCheckEntry(QueryPlanner.VERSION, "", false, true, false));
+    }
+
+    boolean isPlanCurrent(QueryEntry version) {
+        PlanCheckEntry check = PlanCheckEntry.find(state, version);
+        return check != null
+                && check.plannerVersion() == QueryPlanner.VERSION
+                && check.problem().isEmpty();
     }
 
     void deleteEntry(CatalogKind<?> kind, String name) {
         Transaction change = Transaction.create();
         change.delete(kind, name);
         applyChange(kind, name, change);
+    }
+
+    /** Records that {@code name} can be used again, once {@code unconfirmedNodes} know of that. */
+    void releaseName(CatalogKind<?> kind, String name, List<String> unconfirmedNodes) {
+        if (!unconfirmedNodes.isEmpty() || !ReleasedNameEntry.isOverLimit(state)) {
+            String key = kind.toKey(name);
+            putCompanionEntry(ReleasedNameEntry.KIND, key, new ReleasedNameEntry(key, unconfirmedNodes));
+        }
     }
 
     /** Deletes an entry that was committed after this draft began. The transaction fails if it has changed since {@code snapshot}. */

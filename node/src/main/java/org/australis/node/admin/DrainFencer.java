@@ -10,7 +10,6 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
-import org.australis.ingest.streams.PartitionCaller;
 import org.australis.transport.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +31,6 @@ public final class DrainFencer {
     private final DraftCommitter committer;
     private final Endpoint endpoint;
     private long backoffNanos = MIN_BACKOFF_NANOS;
-    private int roundCount;
     private boolean isRunning;
 
     public DrainFencer(Endpoint endpoint, ReplicatedCatalog catalog) {
@@ -58,7 +56,8 @@ public final class DrainFencer {
         isRunning = true;
         Futures.addCallbacks(
                 QueryFence.selectReachableVersions(endpoint, catalog, snapshot, versions)
-                        .thenApply(reachable -> reachable.stream().map(QueryEntry::id).toList())
+                        .thenApply(reachable ->
+                                reachable.stream().map(QueryEntry::id).toList())
                         .thenCompose(ids -> ids.isEmpty()
                                 ? CompletableFuture.completedFuture(false)
                                 : committer.commitDraft(draft -> fenceVersions(draft, ids))),
@@ -87,24 +86,26 @@ public final class DrainFencer {
             return CompletableFuture.completedFuture(false);
         }
         return QueryFence.editAtFence(endpoint, catalog, draft, versions, fence -> {
-                    for (QueryEntry version : versions) {
-                        DrainEntry drain = Objects.requireNonNull(DrainEntry.find(snapshot, version));
-                        long limit = computeDrainEnd(snapshot, version, fence);
-                        draft.putEntry(
-                                DrainEntry.KIND,
-                                drain.toName(),
-                                drain.withFinalEnd(Math.max(drain.end(), Math.min(limit, drain.resolveMaxEnd()))));
-                    }
-                    return true; });
+            for (QueryEntry version : versions) {
+                DrainEntry drain = Objects.requireNonNull(DrainEntry.find(snapshot, version));
+                long limit = computeDrainEnd(snapshot, version, fence);
+                draft.putEntry(
+                        DrainEntry.KIND,
+                        drain.toName(),
+                        drain.withFinalEnd(Math.max(drain.end(), Math.min(limit, drain.resolveMaxEnd()))));
+            }
+            return true;
+        });
     }
 
     /** The end needs no further input, so the drain finishes although a source stays down. */
-private static long computeDrainEnd(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
+    private static long computeDrainEnd(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
         if (QueryFence.hasEmptyScan(snapshot, version)) {
             return Timestamps.BEGINNING;
         }
-        return Math.min(version.span().to(), fence.findOutputLimit(snapshot, version).orElse(Timestamps.END));
-}
+        return Math.min(
+                version.span().to(), fence.findOutputLimit(snapshot, version).orElse(Timestamps.END));
+    }
 
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
         return snapshot.list(QueryEntry.KIND).stream()

@@ -4,13 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.AustralisException;
-import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
@@ -26,13 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why the query is outdated, or empty if it is not
  * @param replacement a plan that can take over at any boundary, on the same nodes, without omitting or repeating a row
- * @param boundaryDelayNanos how far after the latest input the replacement takes over
  */
-record PlanComparison(String problem, @Nullable QueryPlan replacement, long boundaryDelayNanos) {
+record PlanComparison(String problem, @Nullable QueryPlan replacement) {
     private static final String OUTDATED = "its plan is from an earlier release, and can give wrong results; ";
-
-    /** A new version has no output until it has read its lookback, so it collects the rest of a longer one from live input. */
-    private static final long MAX_LOOKBACK_NANOS = 300 * Timestamps.SECOND;
 
     static PlanComparison comparePlans(QueryEntry query, boolean hasEndedStage, SqlCatalog catalog) {
         SqlText select = SqlText.of(query.sql());
@@ -53,40 +47,41 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement, long boun
         if (plans.isEmpty()) {
             return requireStatement("its SQL is now refused (" + refusal + ")");
         }
-        JsonNode storedTree = convertToTree(query.plan());
+
         boolean ignoresStreams = hasEndedStage || hasEndedScan(query);
-        if (!ignoresStreams && plans.stream().anyMatch(plan -> storedTree.equals(convertToTree(plan)))) {
-            return new PlanComparison("", null, 0);
+        if (!ignoresStreams && plans.stream().anyMatch(plan -> arePlansEqual(query.plan(), plan))) {
+            return new PlanComparison("", null);
         }
         boolean readsView = QueryPlanner.validateView(select, catalog).dependencies().stream()
                 .anyMatch(name -> catalog.findViewText(name) != null);
         return plans.stream()
                 .filter(plan -> listTopology(plan).equals(listTopology(query.plan())))
                 .findFirst()
-                .map(plan -> checkReplacement(query.plan(), plan, readsView, ignoresStreams))
+                .map(plan -> checkReplacement(query.plan(), plan, readsView))
                 .orElseGet(() -> requireStatement("its stages have changed"));
+    }
+
+    static boolean arePlansEqual(QueryPlan stored, QueryPlan plan) {
+        return convertToTree(stored).equals(convertToTree(plan));
     }
 
     /** Returns the result for a query that only a statement can replace. */
     static PlanComparison requireStatement(String cause) {
-        return new PlanComparison(OUTDATED + "it is not replaced automatically, because " + cause, null, 0);
+        return new PlanComparison(OUTDATED + "it is not replaced automatically, because " + cause, null);
     }
 
     PlanCheckEntry toEntry() {
-        return new PlanCheckEntry(QueryPlanner.VERSION, problem, replacement != null, false);
+        return new PlanCheckEntry(QueryPlanner.VERSION, problem, replacement != null, false, false);
     }
 
     /** Returns whether a scan ignores new streams although the query has not ended, which only earlier releases caused. */
-    private static boolean hasEndedScan(QueryEntry query) {
-        IntPredicate isEnded = scan -> query.scans().get(scan).lastMembershipVersion() != Long.MAX_VALUE;
-        return IntStream.range(0, query.scans().size()).anyMatch(isEnded)
-                && IntStream.range(0, query.scans().size())
-                        .filter(scan -> !query.plan().readsVersions(new QueryPlan.StageInput(true, scan)))
-                        .anyMatch(isEnded.negate());
+    static boolean hasEndedScan(QueryEntry query) {
+        Predicate<QueryEntry.ScanAssignment> isEnded = scan -> scan.lastMembershipVersion() != Long.MAX_VALUE;
+        return query.scans().stream().anyMatch(isEnded)
+                && !query.scans().stream().allMatch(isEnded);
     }
 
-    private static PlanComparison checkReplacement(
-            QueryPlan stored, QueryPlan plan, boolean readsView, boolean ignoresStreams) {
+    private static PlanComparison checkReplacement(QueryPlan stored, QueryPlan plan, boolean readsView) {
         if (!VersionPlanner.acceptsRowsOf(stored.schema(), plan.schema())) {
             return requireStatement("the type of a column has changed");
         }
@@ -99,12 +94,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement, long boun
         if (readsView && !removeFunctionVersions(stored).equals(removeFunctionVersions(plan))) {
             return requireStatement("a view that it reads may have been created again with other SQL");
         }
-        return new PlanComparison(
-                OUTDATED + "it is being replaced", plan, ignoresStreams ? 0 : computeBoundaryDelay(plan));
-    }
-
-    static long computeBoundaryDelay(QueryPlan plan) {
-        return Math.max(0, VersionPlanner.computeLookback(plan) - MAX_LOOKBACK_NANOS);
+        return new PlanComparison(OUTDATED + "it is being replaced", plan);
     }
 
     private static List<?> listTopology(QueryPlan plan) {

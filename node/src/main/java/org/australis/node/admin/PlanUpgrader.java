@@ -2,12 +2,14 @@ package org.australis.node.admin;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.DisplacementEntry;
+import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
@@ -25,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks each query that an earlier planner created, and replaces it at a boundary if its SQL now has another plan. It handles one
- * query per round. See journal/bugs/K14-stored-plans.md.
+ * Checks each query that an earlier planner created, and replaces it at a boundary if its SQL now has another plan. If that is
+ * impossible, the query fails at a fence. It handles one query per round. See journal/bugs/K14-stored-plans.md.
  */
 public final class PlanUpgrader {
     private static final Logger LOG = LoggerFactory.getLogger(PlanUpgrader.class);
@@ -37,7 +39,7 @@ public final class PlanUpgrader {
     private static final long RETRY_DELAY_NANOS = 60 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final ReplicatedCatalog catalog;
     private final BooleanSupplier isLeader;
     private final DraftCommitter committer;
@@ -53,7 +55,7 @@ private final Scheduler scheduler;
             BooleanSupplier isLeader,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
-this.catalog = catalog;
+        this.catalog = catalog;
         this.isLeader = isLeader;
         this.statusFetcher = statusFetcher;
         scheduler = endpoint.scheduler();
@@ -83,7 +85,7 @@ this.catalog = catalog;
         QueryEntry query = queries.get(Math.floorMod(roundCount++, queries.size()));
         Futures.addCallbacks(
                 QueryNodes.fetchFragments(query, statusFetcher)
-                        .thenCompose(nodes -> nodes.haveAllReplicasAnswered()
+                        .thenCompose(nodes -> nodes.haveAllReplicasAnswered() || needsStop(catalog.getSnapshot(), query)
                                 ? commitChange(query, draft -> upgradeQuery(draft, query, nodes))
                                 : CompletableFuture.completedFuture(false))
                         .exceptionallyCompose(error -> recordRefusal(query, Futures.unwrapError(error))),
@@ -126,14 +128,47 @@ this.catalog = catalog;
         if (!isChecked(draft.getSnapshot(), query)) {
             return scheduler.offload(() -> putCheck(draft, query, checkPlan(draft, query, nodes)));
         }
-        if (nodes.hasDuplicateState(draft.getSnapshot()) || hasPendingShorterUpgrade(draft.getSnapshot(), query)) {
+        boolean needsStop = needsStop(draft.getSnapshot(), query);
+        if (!needsStop && nodes.hasDuplicateState(draft.getSnapshot())) {
             return CompletableFuture.completedFuture(false);
         }
-        return QueryFence.selectReachableVersions(endpoint, catalog, draft.getSnapshot(), List.of(query)).thenCompose(reachable -> !reachable.isEmpty()
-                        ? scheduler
-                                .offload(() -> checkPlan(draft, query, nodes))
-                                .thenCompose(comparison -> replacePlan(draft, query, comparison))
-                        : CompletableFuture.completedFuture(false));
+        return QueryFence.selectReachableVersions(endpoint, catalog, draft.getSnapshot(), List.of(query))
+                .thenCompose(reachable -> {
+                    if (reachable.isEmpty()) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    return needsStop
+                            ? QueryFence.editAtFence(
+                                    endpoint, catalog, draft, List.of(query), fence -> putStop(draft, query, fence))
+                            : scheduler
+                                    .offload(() -> checkPlan(draft, query, nodes))
+                                    .thenCompose(comparison -> replacePlan(draft, query, comparison));
+                });
+    }
+
+    /** Records that every replica of the record has failed at {@code fence}, unless the query has ended. */
+    private static boolean putStop(CatalogDraft draft, QueryEntry query, QueryFence fence) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        PlanCheckEntry check = Objects.requireNonNull(PlanCheckEntry.find(snapshot, query));
+        OptionalLong limit = QueryFence.hasEmptyScan(snapshot, query)
+                ? OptionalLong.of(Timestamps.BEGINNING)
+                : fence.findOutputLimit(snapshot, query);
+        draft.requireUnchanged(QueryEntry.KIND, query.name());
+        draft.putCompanionEntry(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query), check.markStopped());
+        limit.ifPresent(time -> query.listOutputNodes().forEach(node -> {
+            FailureEntry failure = new FailureEntry(
+                    query.id(),
+                    query.stages().size() - 1,
+                    0,
+                    node,
+                    FailureEntry.Cause.ERROR,
+                    "query " + query.name() + " has failed: " + check.problem(),
+                    Math.max(query.computeRecordStart(), time),
+                    true,
+                    Timestamps.BEGINNING);
+            draft.putCompanionEntry(FailureEntry.KIND, failure.toName(), failure);
+        }));
+        return true;
     }
 
     /** A restore may have undone a replacement, whose boundary only an operator knows. Any other one could change delivered rows. */
@@ -152,19 +187,10 @@ this.catalog = catalog;
         if (plan == null) {
             return CompletableFuture.completedFuture(putCheck(draft, query, comparison));
         }
-        return replacer.replacePlan(query, plan, comparison.boundaryDelayNanos(), draft)
-                .thenApply(boundary -> {
-                    LOG.info(
-                            "Replacing the outdated plan of query {} at {}", query.name(), Timestamps.format(boundary));
-                    return true;
-                });
-    }
-
-    /** The state of a version with a late boundary can keep the upgrades on its nodes waiting, so those with earlier ones come first. */
-    private static boolean hasPendingShorterUpgrade(CatalogSnapshot snapshot, QueryEntry query) {
-        long delayNanos = PlanComparison.computeBoundaryDelay(query.plan());
-        return listPendingQueries(snapshot).stream()
-                .anyMatch(other -> PlanComparison.computeBoundaryDelay(other.plan()) < delayNanos);
+        return replacer.replacePlan(query, plan, draft).thenApply(boundary -> {
+            LOG.info("Replacing the outdated plan of query {} at {}", query.name(), Timestamps.format(boundary));
+            return true;
+        });
     }
 
     private static boolean putCheck(CatalogDraft draft, QueryEntry query, PlanComparison comparison) {
@@ -186,13 +212,25 @@ this.catalog = catalog;
             return false;
         }
         return !isChecked(snapshot, query)
+                || needsStop(snapshot, query)
                 || (Objects.requireNonNull(PlanCheckEntry.find(snapshot, query)).isReplaceable()
                         && hasFinalPlacement(snapshot, query));
     }
 
     private static boolean isChecked(CatalogSnapshot snapshot, QueryEntry query) {
         PlanCheckEntry check = PlanCheckEntry.find(snapshot, query);
-        return check != null && check.plannerVersion() == QueryPlanner.VERSION;
+        return check != null
+                && check.plannerVersion() == QueryPlanner.VERSION
+                && !(check.problem().isEmpty() && PlanComparison.hasEndedScan(query));
+    }
+
+    private static boolean needsStop(CatalogSnapshot snapshot, QueryEntry query) {
+        PlanCheckEntry check = PlanCheckEntry.find(snapshot, query);
+        return check != null
+                && !check.problem().isEmpty()
+                && !check.isReplaceable()
+                && !check.isStopped()
+                && QueryFailures.read(snapshot, query).findQueryFailure() == null;
     }
 
     /** The next version inherits the replicas, so none of them may be failed, moving or outside its region. */

@@ -1,6 +1,7 @@
 package org.australis.node.admin;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
@@ -48,7 +49,8 @@ final class QueryCreator {
                                             + "' is still kept; run DROP QUERY " + name + " PURGE first"
                                     : "a query named '" + name + "' already exists");
         }
-        if (statement.options().boundary() != Timestamps.BEGINNING) {
+        PurgeConfirmer.requireConfirmedPurge(draft.getSnapshot(), statement);
+        if (statement.options().boundary().isPresent()) {
             throw statement
                     .position()
                     .createError(
@@ -70,7 +72,7 @@ final class QueryCreator {
         return "created query " + name + " with start " + Timestamps.format(query.start());
     }
 
-    /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the options start and boundary. */
+    /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the option start and the range of allowed boundaries. */
     QueryEntry planReplacement(Statement.CreateQuery statement, QueryEntry oldVersion) {
         StartOption start = statement.options().start();
         QueryEntry query = planQuery(statement, new StartOption.Earliest(), new InputTimes());
@@ -85,8 +87,9 @@ final class QueryCreator {
                         + " has other WITHIN tolerances in its key; its replacement needs the same option key");
             }
             long requestedStart = start instanceof StartOption.At(long timestamp) ? timestamp : Timestamps.BEGINNING;
-            return query.withSpan(
-                    new VersionSpan("", requestedStart, statement.options().boundary(), Timestamps.END, false));
+            OptionalLong boundary = statement.options().boundary();
+            return query.withSpan(new VersionSpan(
+                    "", requestedStart, boundary.orElse(Timestamps.BEGINNING), boundary.orElse(Timestamps.END), false));
         });
     }
 

@@ -1,23 +1,18 @@
 package org.australis.node.admin;
 
-import java.util.stream.Collectors;
-import org.australis.transport.Endpoint;
-import org.australis.ingest.streams.FencedQuery;
-import java.util.function.Function;
-import java.util.Optional;
-import org.australis.catalog.metadata.PartitionId;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
@@ -25,9 +20,11 @@ import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.streams.FencedQuery;
 import org.australis.ingest.streams.PartitionCaller;
 import org.australis.ingest.streams.StreamMethods;
 import org.australis.ingest.streams.TableFence;
+import org.australis.transport.Endpoint;
 
 /**
  * A fence in every partition that some versions of queries read. A replica passes it only with a catalog that has resolved it, so the
@@ -39,18 +36,25 @@ record QueryFence(Map<String, TableFence> fencesByTable) {
      * unless all partitions have answered a probe. If the draft is not committed, the primaries resolve the fence after a timeout.
      */
     static <T> CompletableFuture<T> editAtFence(
-            Endpoint endpoint, Catalog catalog, CatalogDraft draft, List<QueryEntry> versions, Function<QueryFence, T> editor) {
+            Endpoint endpoint,
+            Catalog catalog,
+            CatalogDraft draft,
+            List<QueryEntry> versions,
+            Function<QueryFence, T> editor) {
         PartitionCaller caller = new PartitionCaller(endpoint, catalog);
         CatalogSnapshot snapshot = draft.getSnapshot();
         List<TableEntry> tables = listResolvedTables(snapshot, versions);
         long timeoutNanos = PartitionCaller.COMMIT_TIMEOUT_NANOS;
         return endpoint.scheduler()
                 .offload(() -> listPartitions(snapshot, versions))
-                .thenCompose(partitions -> caller.requestFences(StreamMethods.PROBE_FENCE, snapshot, partitions, timeoutNanos).thenApply(_ -> partitions))
+                .thenCompose(partitions -> caller.requestFences(
+                                StreamMethods.PROBE_FENCE, snapshot, partitions, timeoutNanos)
+                        .thenApply(_ -> partitions))
                 .thenCompose(partitions -> caller.requestFences(StreamMethods.FENCE, snapshot, partitions, timeoutNanos)
                         .thenCompose(fences -> endpoint.scheduler().offload(() -> {
                             T result = editor.apply(new QueryFence(fences));
-                            tables.forEach(table -> draft.putEntry(TableEntry.KIND, table.definition().name(), table));
+                            tables.forEach(table -> draft.putEntry(
+                                    TableEntry.KIND, table.definition().name(), table));
                             return result;
                         }))
                         .exceptionallyCompose(error -> abandonFence(catalog, snapshot, tables, error)));
@@ -61,22 +65,30 @@ record QueryFence(Map<String, TableFence> fencesByTable) {
         Set<PartitionId> ids = versions.stream()
                 .flatMap(version -> FencedQuery.create(snapshot, version).listPartitions().stream())
                 .collect(Collectors.toSet());
-        return snapshot.list(PartitionEntry.KIND).stream().filter(partition -> ids.contains(partition.id())).toList();
+        return snapshot.list(PartitionEntry.KIND).stream()
+                .filter(partition -> ids.contains(partition.id()))
+                .toList();
     }
 
     /** Returns those of {@code versions} whose partitions can all commit a fence now. */
-    static CompletableFuture<List<QueryEntry>> selectReachableVersions(Endpoint endpoint, Catalog catalog, CatalogSnapshot snapshot, List<QueryEntry> versions) {
+    static CompletableFuture<List<QueryEntry>> selectReachableVersions(
+            Endpoint endpoint, Catalog catalog, CatalogSnapshot snapshot, List<QueryEntry> versions) {
         PartitionCaller caller = new PartitionCaller(endpoint, catalog);
         return endpoint.scheduler()
                 .offload(() -> listPartitions(snapshot, versions))
                 .thenCompose(partitions -> Futures.collectAll(partitions.stream()
-                        .map(partition -> caller.requestFences(StreamMethods.PROBE_FENCE, snapshot, List.of(partition), NodeProbe.TIMEOUT_NANOS)
+                        .map(partition -> caller.requestFences(
+                                        StreamMethods.PROBE_FENCE,
+                                        snapshot,
+                                        List.of(partition),
+                                        NodeProbe.TIMEOUT_NANOS)
                                 .handle((_, error) -> Optional.of(partition).filter(_ -> error == null)))
                         .toList()))
                 .thenApply(results -> results.stream().flatMap(Optional::stream).toList())
-                .thenCompose(reachable -> endpoint.scheduler().offload(() -> versions.stream()
-                        .filter(version -> reachable.containsAll(listPartitions(snapshot, List.of(version))))
-                        .toList()));
+                .thenCompose(reachable -> endpoint.scheduler()
+                        .offload(() -> versions.stream()
+                                .filter(version -> reachable.containsAll(listPartitions(snapshot, List.of(version))))
+                                .toList()));
     }
 
     /** Returns the tables of {@code versions} at their next membership version. */
@@ -103,7 +115,9 @@ record QueryFence(Map<String, TableFence> fencesByTable) {
     /** Returns the latest time of the fenced partitions, or a later one that the query's stable output may have reached. */
     long computeBoundary(CatalogSnapshot snapshot, QueryEntry query) {
         FencedQuery fenced = FencedQuery.create(snapshot, query);
-        return Math.max(fenced.resolveLatestTime(fencesByTable), fenced.findOutputLimit(fencesByTable).orElse(Timestamps.BEGINNING));
+        return Math.max(
+                fenced.resolveLatestTime(fencesByTable),
+                fenced.findOutputLimit(fencesByTable).orElse(Timestamps.BEGINNING));
     }
 
     /** Returns the time that the query's stable output cannot have passed, or none if all of its streams are closed. */
@@ -112,7 +126,8 @@ record QueryFence(Map<String, TableFence> fencesByTable) {
     }
 
     /** Resolves the fence without any other change, and then fails with {@code error}. */
-    private static <T> CompletableFuture<T> abandonFence(Catalog catalog, CatalogSnapshot snapshot, List<TableEntry> tables, Throwable error) {
+    private static <T> CompletableFuture<T> abandonFence(
+            Catalog catalog, CatalogSnapshot snapshot, List<TableEntry> tables, Throwable error) {
         Transaction transaction = Transaction.create();
         for (TableEntry table : tables) {
             transaction.requireUnchanged(
@@ -123,5 +138,4 @@ record QueryFence(Map<String, TableFence> fencesByTable) {
             throw Futures.unwrapError(error);
         });
     }
-
-    }
+}

@@ -5,15 +5,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
-import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
@@ -37,7 +36,7 @@ final class QueryReplacer {
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
-    
+
     private final ExpiredInput expiredInput;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
 
@@ -59,8 +58,40 @@ final class QueryReplacer {
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
-                .thenCompose(candidate -> reserveStartAfterFailure(draft, oldVersion, candidate)
-                        .thenCompose(start -> replaceVersions(statement, oldVersion, candidate, start, draft)))
+                .thenCompose(candidate -> keepsRunningVersion(statement, oldVersion, candidate, draft)
+                        ? CompletableFuture.completedFuture(
+                                "query " + oldVersion.name() + " is unchanged, and keeps its state and its nodes")
+                        : putSuccessor(statement, oldVersion, candidate, draft));
+    }
+
+    /** Returns whether a new version would only lose the state of {@code oldVersion}, which runs the same plan with the same options. */
+    private boolean keepsRunningVersion(
+            Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, CatalogDraft draft) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        List<String> regions = oldVersion.stages().getFirst().replicasByPartition().getFirst().stream()
+                .map(node -> endpoint.config().getNode(node).region())
+                .toList();
+        return losesState(oldVersion, candidate)
+                && statement.options().boundary().isEmpty()
+                && PlanComparison.arePlansEqual(oldVersion.plan(), candidate.plan())
+                && oldVersion.maxDelayNanos() == candidate.maxDelayNanos()
+                && oldVersion.retentionNanos() == candidate.retentionNanos()
+                && regions.size() == candidate.listOutputNodes().size()
+                && regions.containsAll(statement.options().regions())
+                && PlanCheckEntry.findProblem(snapshot, oldVersion).isEmpty()
+                && oldVersion.listProducers(snapshot).stream().noneMatch(producer -> hasFailed(snapshot, producer));
+    }
+
+    private static boolean losesState(QueryEntry oldVersion, QueryEntry candidate) {
+        return candidate.start() > oldVersion.start()
+                && candidate.plan().hasStartDependentState()
+                && !hasRequestedStart(candidate);
+    }
+
+    private CompletableFuture<String> putSuccessor(
+            Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, CatalogDraft draft) {
+        return reserveStartAfterFailure(draft, oldVersion, candidate)
+                .thenCompose(start -> replaceVersions(statement, oldVersion, candidate, start, draft))
                 .thenApply(boundary -> {
                     // The old version runs again up to the boundary, which makes its record durable.
                     draft.deleteFailures(oldVersion);
@@ -172,8 +203,7 @@ final class QueryReplacer {
     }
 
     /** Continues a version that has not failed with {@code plan}, which has the same scans and stages. Returns the boundary. */
-    CompletableFuture<Long> replacePlan(
-            QueryEntry oldVersion, QueryPlan plan, long boundaryDelayNanos, CatalogDraft draft) {
+    CompletableFuture<Long> replacePlan(QueryEntry oldVersion, QueryPlan plan, CatalogDraft draft) {
         QueryEntry candidate = new QueryEntry(
                 draft.allocateQueryId(),
                 oldVersion.name(),
@@ -188,9 +218,12 @@ final class QueryReplacer {
                         .map(scan -> new QueryEntry.ScanAssignment(scan.deadlineNanos(), Long.MAX_VALUE))
                         .toList(),
                 oldVersion.stages());
-        return QueryFence.editAtFence(endpoint, catalog, draft,
+        return QueryFence.editAtFence(
+                endpoint,
+                catalog,
+                draft,
                 List.of(oldVersion),
-                fence -> putVersionsAtFence(draft, oldVersion, candidate, fence, boundaryDelayNanos));
+                fence -> putVersionsAtFence(draft, oldVersion, candidate, fence));
     }
 
     /**
@@ -291,10 +324,7 @@ final class QueryReplacer {
     private static void requireRetainedHistory(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate) {
         FailureEntry failure =
                 QueryFailures.read(draft.getSnapshot(), oldVersion).findQueryFailure();
-        if (candidate.start() > oldVersion.start()
-                && candidate.plan().hasStartDependentState()
-                && (failure == null || failure.cause() == FailureEntry.Cause.ERROR)
-                && !hasRequestedStart(candidate)) {
+        if (losesState(oldVersion, candidate) && (failure == null || failure.cause() == FailureEntry.Cause.ERROR)) {
             throw new AustralisException(
                     AustralisException.Code.CONFLICT,
                     "the new SQL of query " + oldVersion.name()
@@ -318,7 +348,10 @@ final class QueryReplacer {
             return endpoint.scheduler()
                     .offload(() -> VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd));
         }
-        return QueryFence.editAtFence(endpoint, catalog, draft,
+        return QueryFence.editAtFence(
+                endpoint,
+                catalog,
+                draft,
                 fencedVersions,
                 fence -> putVersionsAfterCancellation(
                         draft, oldVersion, candidate, fence, recordEnd, mayCancel, hasContinuation));
@@ -345,7 +378,7 @@ final class QueryReplacer {
             return Timestamps.END;
         }
         QueryFailures failures = QueryFailures.read(draft.getSnapshot(), oldVersion);
-        long boundary = putVersionsAtFence(draft, oldVersion, candidate, fence, 0);
+        long boundary = putVersionsAtFence(draft, oldVersion, candidate, fence);
         requireReachableBoundary(failures, candidate, boundary);
         return boundary;
     }
@@ -372,25 +405,18 @@ final class QueryReplacer {
     }
 
     private static long putVersionsAtFence(
-            CatalogDraft draft,
-            QueryEntry oldVersion,
-            QueryEntry candidate,
-            QueryFence fence,
-            long boundaryDelayNanos) {
+            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence) {
         boolean hasEmptyScan = QueryFence.hasEmptyScan(draft.getSnapshot(), oldVersion);
         if (hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence)) {
             throw createRefusal(oldVersion, "all of its streams are closed, so its record has ended");
         }
         long recordStart = oldVersion.computeRecordStart();
         // A requested boundary may precede the latest input.
-        long fenceTime = candidate.span().from() == Timestamps.BEGINNING
+        long fenceTime = candidate.span().to() == Timestamps.END
                 ? fence.computeBoundary(draft.getSnapshot(), oldVersion)
                 : fence.findOutputLimit(draft.getSnapshot(), oldVersion).orElse(recordStart);
         long boundary = VersionPlanner.putVersions(
-                draft,
-                oldVersion,
-                candidate,
-                hasEmptyScan ? recordStart : Math.max(recordStart, Timestamps.add(fenceTime, boundaryDelayNanos)));
+                draft, oldVersion, candidate, hasEmptyScan ? recordStart : Math.max(recordStart, fenceTime));
         if (hasEmptyScan && boundary > recordStart) {
             throw createRefusal(
                     oldVersion,

@@ -4,6 +4,7 @@ import java.util.List;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
@@ -14,6 +15,7 @@ import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
+import org.australis.core.config.ClusterConfig;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.QueryPlanner;
@@ -23,9 +25,11 @@ import org.australis.sql.statement.Statement;
 /** Applies the statements on tables and views, ALTER QUERY and DROP QUERY, to a draft. Each returns its message. */
 final class SchemaEditor {
     private final CatalogDraft draft;
+    private final ClusterConfig config;
     private final long wallNanos;
 
-    SchemaEditor(CatalogDraft draft, long wallNanos) {
+    SchemaEditor(CatalogDraft draft, ClusterConfig config, long wallNanos) {
+        this.config = config;
         this.wallNanos = wallNanos;
         this.draft = draft;
     }
@@ -80,8 +84,17 @@ final class SchemaEditor {
     }
 
     private String resumeQuery(String name) {
+        QueryEntry query = draft.getSnapshot().get(QueryEntry.KIND, name);
+        PlanCheckEntry check = PlanCheckEntry.find(draft.getSnapshot(), query);
+        if (check != null
+                && check.isStopped()
+                && QueryFailures.read(draft.getSnapshot(), query).findQueryFailure() != null) {
+            throw new AustralisException(
+                    Code.CONFLICT,
+                    "query " + name + " cannot be resumed, only replaced or dropped: " + check.problem());
+        }
         int failureCount = 0;
-        for (QueryEntry version : draft.getSnapshot().get(QueryEntry.KIND, name).listVersions(draft.getSnapshot())) {
+        for (QueryEntry version : query.listVersions(draft.getSnapshot())) {
             failureCount += draft.deleteFailures(version);
             RecordEndEntry recordEnd = RecordEndEntry.find(draft.getSnapshot(), version);
             if (recordEnd != null && recordEnd.end() < recordEnd.maxEnd()) {
@@ -119,6 +132,7 @@ final class SchemaEditor {
                 VersionEntries.deleteVersion(draft.getSnapshot(), version, draft::deleteEntry);
             }
             draft.deleteEntry(QueryIdentityEntry.KIND, drop.name());
+            draft.releaseName(QueryEntry.KIND, drop.name(), PurgeConfirmer.listRecordNodes(config, versions));
             return "dropped query " + drop.name() + " and purged its record";
         }
         for (QueryEntry version : versions) {
@@ -141,6 +155,7 @@ final class SchemaEditor {
         }
         requireNoDependentView(drop.name());
         draft.deleteEntry(ViewEntry.KIND, drop.name());
+        draft.releaseName(ViewEntry.KIND, drop.name(), List.of());
         return "dropped view " + drop.name();
     }
 
@@ -167,6 +182,7 @@ final class SchemaEditor {
         draft.deleteEntry(TableEntry.KIND, name);
         draft.deleteEntry(TableIdentityEntry.KIND, name);
         draft.deleteEntry(ReferenceTableEntry.KIND, name);
+        draft.releaseName(TableEntry.KIND, name, List.of());
         return "dropped table " + name;
     }
 

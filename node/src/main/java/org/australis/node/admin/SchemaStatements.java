@@ -26,15 +26,18 @@ final class SchemaStatements {
     private final DraftCommitter committer;
     private final StreamAdministration streams;
     private final QueryReplacer replacer;
+    private final PurgeConfirmer purges;
 
     SchemaStatements(
             Endpoint endpoint,
             ReplicatedCatalog catalog,
             DraftCommitter committer,
+            PurgeConfirmer purges,
             StreamAdministration streams,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.committer = committer;
+        this.purges = purges;
         this.streams = streams;
         this.replacer = new QueryReplacer(endpoint, catalog, statusFetcher);
     }
@@ -59,7 +62,8 @@ final class SchemaStatements {
                             .thenApply(message -> new Outcome(List.of(StatementResults.createMessage(message)), null));
                 }
             }
-            return InputTimes.fetch(streams, draft.getSnapshot(), starts)
+            return purges.confirmPurges(draft, statements)
+                    .thenCompose(_ -> InputTimes.fetch(streams, draft.getSnapshot(), starts))
                     .thenCompose(inputTimes -> probe.thenCompose(unreachableNodes -> endpoint.scheduler()
                             .offload(() -> applyStatements(statements, draft, inputTimes, unreachableNodes))));
         });
@@ -85,8 +89,8 @@ final class SchemaStatements {
 
     private Outcome applyStatements(
             List<Statement> statements, CatalogDraft draft, InputTimes inputTimes, Set<String> unreachableNodes) {
-        SchemaEditor editor =
-                new SchemaEditor(draft, endpoint.environment().clock().wallNanos());
+        SchemaEditor editor = new SchemaEditor(
+                draft, endpoint.config(), endpoint.environment().clock().wallNanos());
         QueryCreator queryCreator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         List<StatementResult> results = new ArrayList<>();
         try {

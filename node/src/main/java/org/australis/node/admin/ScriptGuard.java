@@ -9,6 +9,8 @@ import java.util.function.Supplier;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.ReleasedNameEntry;
+import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.catalog.metadata.ViewEntry;
@@ -18,6 +20,7 @@ import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
+import org.australis.protocol.admin.AdminMethods;
 import org.australis.sql.statement.Statement;
 import org.australis.transport.Authenticator;
 import org.australis.transport.Endpoint;
@@ -38,13 +41,15 @@ final class ScriptGuard {
 
     private final Authenticator authenticator;
     private final String tokenHash;
+    private final @Nullable Long catalogVersion;
     private final CallerCheck callerCheck;
     private final Scheduler scheduler;
     private final Clock clock;
     private final long arrivalNanos;
     private final Map<Target, List<Object>> identitiesByTarget = new HashMap<>();
 
-    ScriptGuard(Endpoint endpoint, String tokenHash, CallerCheck callerCheck) {
+    ScriptGuard(Endpoint endpoint, String tokenHash, @Nullable Long catalogVersion, CallerCheck callerCheck) {
+        this.catalogVersion = catalogVersion;
         this.callerCheck = callerCheck;
         this.tokenHash = tokenHash;
         authenticator = endpoint.authenticator();
@@ -83,6 +88,54 @@ final class ScriptGuard {
     /** Throws UNAUTHORIZED if the script's token has been revoked. Call it after reading the leader's version of the catalog. */
     void requireValidToken() {
         authenticator.requireValidToken(tokenHash);
+    }
+
+    /** Throws CONFLICT if the script can have been delayed before its arrival, and a target may not be the object that its client meant. */
+    void requireKnownTargets(List<Statement> statements, CatalogSnapshot snapshot) {
+        if (catalogVersion == null) {
+            return;
+        }
+        for (Statement statement : statements) {
+            Target target = findTarget(statement);
+            if (target == null
+                    || !changesExistingEntry(statement)
+                    || Math.min(
+                                    snapshot.getEntryVersion(target.kind(), target.name()),
+                                    snapshot.getEntryVersion(SchemaEntry.KIND, SchemaEntry.NAME))
+                            <= catalogVersion) {
+                continue;
+            }
+            String subject = target.kind().prefix() + " '" + target.name() + "'";
+            if (catalogVersion != AdminMethods.SqlRequest.UNKNOWN_CATALOG_VERSION) {
+                throw statement
+                        .position()
+                        .createError(
+                                AustralisException.Code.CONFLICT,
+                                subject + " has changed since catalog_version " + catalogVersion
+                                        + "; no statement was run");
+            }
+            if (mayMeanEarlierObject(statement, target, snapshot)) {
+                throw statement
+                        .position()
+                        .createError(
+                                AustralisException.Code.CONFLICT,
+                                subject
+                                        + " may be newer than this request; add the parameter catalog_version with the version from GET /v1/catalog; no statement was run");
+            }
+        }
+    }
+
+    /** A statement that deletes data must also not have been sent before the first creation or a replacement of its target. */
+    private static boolean mayMeanEarlierObject(Statement statement, Target target, CatalogSnapshot snapshot) {
+        return ReleasedNameEntry.mayBeReused(snapshot, target.kind().toKey(target.name()))
+                || (statement instanceof Statement.DropTable table && table.ifExists())
+                || (statement instanceof Statement.DropQuery query
+                        && query.purge()
+                        && (query.ifExists()
+                                || !snapshot.get(QueryEntry.KIND, query.name())
+                                        .span()
+                                        .predecessor()
+                                        .isEmpty()));
     }
 
     void recordTargets(List<Statement> statements, CatalogSnapshot snapshot) {

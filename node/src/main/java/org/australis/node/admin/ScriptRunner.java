@@ -43,13 +43,14 @@ final class ScriptRunner {
             Endpoint endpoint,
             ReplicatedCatalog catalog,
             DraftCommitter committer,
+            PurgeConfirmer purges,
             StreamAdministration streams,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.listingAdmission = new ListingAdmission(catalog, "the scripts with SHOW");
         this.topology = new RegionTopology(endpoint.config(), catalog);
-        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, streams, statusFetcher);
+        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, purges, streams, statusFetcher);
         this.streams = streams;
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
     }
@@ -76,6 +77,7 @@ final class ScriptRunner {
         CompletableFuture<?> baseline = statements.stream().anyMatch(ScriptGuard::changesExistingEntry)
                 ? readAuthorizedState(guard).thenAccept(snapshot -> {
                     guard.requireRecentArrival();
+                    guard.requireKnownTargets(statements, snapshot);
                     guard.recordTargets(statements, snapshot);
                 })
                 : CompletableFuture.completedFuture(true);
@@ -122,7 +124,9 @@ final class ScriptRunner {
             return;
         }
         int groupSize = 1;
-        while (groupSize < statements.size() && isSameGroup(statements.getFirst(), statements.get(groupSize))) {
+        while (groupSize < statements.size()
+                && isSameGroup(statements.getFirst(), statements.get(groupSize))
+                && !reusesPurgedName(statements.subList(0, groupSize), statements.get(groupSize))) {
             groupSize++;
         }
         List<Statement> group = statements.subList(0, groupSize);
@@ -214,6 +218,15 @@ final class ScriptRunner {
             return alter.table().equals(nextAlter.table()) && alter.action() == nextAlter.action();
         }
         return isSchemaChange(first) && isSchemaChange(next) && !isReplacement(first) && !isReplacement(next);
+    }
+
+    /** Other nodes can confirm a purge only after its transaction. */
+    private static boolean reusesPurgedName(List<Statement> group, Statement next) {
+        return next instanceof Statement.CreateQuery create
+                && group.stream()
+                        .anyMatch(statement -> statement instanceof Statement.DropQuery drop
+                                && drop.purge()
+                                && drop.name().equals(create.name()));
     }
 
     private static boolean isReadOnly(Statement statement) {

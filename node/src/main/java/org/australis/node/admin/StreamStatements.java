@@ -1,6 +1,5 @@
 package org.australis.node.admin;
 
-import org.australis.core.time.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.NewStream;
 import org.australis.ingest.StreamAdministration;
@@ -129,9 +129,12 @@ final class StreamStatements {
         if (first.action() == Statement.StreamAction.ABANDON_HOLES) {
             return locateFailure(statements, streams.abandonHoles(Map.of(first.table(), names)))
                     .thenApply(partitions -> names.stream()
-                            .map(name -> describeAbandonedSpans("stream '" + name + "'", partitions.stream()
-                                    .flatMap(holes -> holes.spansByStream().getOrDefault(name, List.of()).stream())
-                                    .toList()))
+                            .map(name -> describeAbandonedSpans(
+                                    "stream '" + name + "'",
+                                    partitions.stream()
+                                            .flatMap(holes ->
+                                                    holes.spansByStream().getOrDefault(name, List.of()).stream())
+                                            .toList()))
                             .toList());
         }
         StreamState state = convertAction(first.action());
@@ -160,10 +163,12 @@ final class StreamStatements {
         }
         if (statement.action() == Statement.StreamAction.ABANDON_HOLES) {
             return locateFailure(List.of(statement), streams.abandonHoles(namesByTable))
-                    .thenApply(partitions -> List.of(describeAbandonedSpans("site '" + statement.site() + "'", partitions.stream()
-                            .flatMap(holes -> holes.spansByStream().values().stream())
-                            .flatMap(List::stream)
-                            .toList())));
+                    .thenApply(partitions -> List.of(describeAbandonedSpans(
+                            "site '" + statement.site() + "'",
+                            partitions.stream()
+                                    .flatMap(holes -> holes.spansByStream().values().stream())
+                                    .flatMap(List::stream)
+                                    .toList())));
         }
         StreamState state = convertAction(statement.action());
         return locateFailure(List.of(statement), streams.changeSiteState(namesByTable, state))
@@ -223,7 +228,7 @@ final class StreamStatements {
             case PAUSE -> StreamState.PAUSED;
             case RESUME -> StreamState.ACTIVE;
             case CLOSE -> StreamState.CLOSED;
-case ABANDON_HOLES -> throw new IllegalArgumentException(action + " changes no state");
+            case ABANDON_HOLES -> throw new IllegalArgumentException(action + " changes no state");
         };
     }
 
@@ -231,9 +236,12 @@ case ABANDON_HOLES -> throw new IllegalArgumentException(action + " changes no s
         if (spans.isEmpty()) {
             return StatementResults.createMessage(subject + " has no hole");
         }
-        return StatementResults.createMessage("abandoned " + spans.size() + (spans.size() == 1 ? " hole" : " holes") + " of " + subject
-                + " between " + Timestamps.format(spans.stream().mapToLong(Span::from).min().orElseThrow())
-                + " and " + Timestamps.format(spans.stream().mapToLong(Span::to).max().orElseThrow()));
+        return StatementResults.createMessage("abandoned " + spans.size() + (spans.size() == 1 ? " hole" : " holes")
+                + " of " + subject
+                + " between "
+                + Timestamps.format(spans.stream().mapToLong(Span::from).min().orElseThrow())
+                + " and "
+                + Timestamps.format(spans.stream().mapToLong(Span::to).max().orElseThrow()));
     }
 
     private static String formatState(StreamState state) {

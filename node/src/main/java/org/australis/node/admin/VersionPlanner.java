@@ -22,15 +22,15 @@ final class VersionPlanner {
     /**
      * Ends {@code oldVersion} in the draft, and continues it with the plan and placement of {@code candidate}.
      *
-     * @param candidate its start is the earliest that the retained input and the statement allow, and its span has the requested start and boundary, if any
+     * @param candidate its start is the earliest that the retained input and the statement allow, and its span has the requested start and the range of allowed boundaries
      * @param minBoundary the old version has no stable output after it, or the new version has the same
      * @return the boundary
      */
     static long putVersions(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long minBoundary) {
         QueryPlan plan = candidate.plan();
         long boundary = Math.max(minBoundary, computeEarliestBoundary(draft.getSnapshot(), oldVersion, candidate));
-        long requestedBoundary = candidate.span().from();
-        if (requestedBoundary != Timestamps.BEGINNING && requestedBoundary != boundary) {
+        long requestedBoundary = candidate.span().to();
+        if (boundary > requestedBoundary) {
             throw new AustralisException(
                     AustralisException.Code.CONFLICT,
                     "query " + oldVersion.name() + " cannot be replaced at " + Timestamps.format(requestedBoundary)
@@ -65,7 +65,10 @@ final class VersionPlanner {
                                 boundary,
                                 Timestamps.END,
                                 candidate.span().isRecomputed())));
-        draft.markPlanCurrent(candidate);
+        // A recomputation runs the stored plan, which is checked again if it may be outdated.
+        if (!candidate.span().isRecomputed() || draft.isPlanCurrent(oldVersion)) {
+            draft.markPlanCurrent(candidate);
+        }
         renameReferences(draft, replaced);
         return boundary;
     }

@@ -2,6 +2,7 @@ package org.australis.node.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.catalog.RingCluster.SECOND;
 
 import java.util.List;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutdatedPlanTest {
     private static final String SELECT_CELL = "SELECT HEALPIX(8, snr, snr) AS cell FROM ";
@@ -103,7 +103,7 @@ class OutdatedPlanTest {
     }
 
     @Test
-    void planWithOtherResultTimesIsOutdatedUntilAStatementReplacesIt() {
+    void planWithOtherResultTimesFailsUntilAStatementReplacesIt() {
         String definition =
                 "AS SELECT COUNT(*) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))"
                         + " GROUP BY window_start, window_end";
@@ -113,7 +113,8 @@ class OutdatedPlanTest {
 
         assertThat(getQuery().id()).isEqualTo(expected.id());
         assertThat(cluster.executeSql("SHOW QUERIES").getFirst().rows().getFirst())
-                .contains("outdated", getPlanProblem());
+                .contains("failed")
+                .anyMatch(value -> value.endsWith(getPlanProblem()));
         assertThat(getPlanProblem()).contains("result times");
         cluster.executeSql("CREATE OR REPLACE QUERY q " + definition);
         cluster.world.runFor(SECOND);
@@ -151,8 +152,7 @@ class OutdatedPlanTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K14", withExceptions = AssertionError.class)
-    void planWithAnUnboundedLookbackIsReplacedAfterAnUpgrade() {
+    void planWithAnUnboundedLookbackFailsUntilAStatementReplacesIt() {
         QueryEntry expected = createFormerQuery(
                 "AS SELECT MAX(HEALPIX(8, snr, snr)) AS cell FROM TABLE(SESSION(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))"
                         + " GROUP BY window_start, window_end",
@@ -161,6 +161,11 @@ class OutdatedPlanTest {
 
         restartNodes();
 
+        assertThat(cluster.executeSql("SHOW QUERIES").getFirst().rows().getFirst())
+                .contains("failed");
+        assertThatThrownBy(() -> cluster.executeSql("ALTER QUERY q RESUME"))
+                .hasMessageContaining("lookback is unbounded");
+        cluster.executeSql("CREATE OR REPLACE QUERY q AS " + expected.sql());
         assertThat(getQuery().plan()).isEqualTo(expected.plan());
     }
 

@@ -65,7 +65,7 @@ class RevokedTokenTest {
                 "CREATE STREAM '1' INTO events WITH (region = 'r01', site = '1')"
             })
     void pendingScriptChangesNothing(String sql) {
-        sendBeforeHealing(AdminMethods.EXECUTE_SQL, new AdminMethods.SqlRequest(1, sql, ""));
+        sendBeforeHealing(AdminMethods.EXECUTE_SQL, new AdminMethods.SqlRequest(1, sql, "", null));
         assertThat(cluster.listFirstColumn("SHOW TABLES")).containsExactly("events");
         assertThat(cluster.await(cluster.client.describeTable("events")).streams())
                 .isEmpty();

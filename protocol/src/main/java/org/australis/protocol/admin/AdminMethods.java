@@ -15,6 +15,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.LongText;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.security.Permission;
+import org.jspecify.annotations.Nullable;
 
 /** The client-facing calls. Every node serves all of them. */
 public final class AdminMethods {
@@ -129,8 +130,16 @@ public final class AdminMethods {
      * One or more statements, which run in order up to the first error. {@code requestId} is random.
      *
      * @param tokenHash of the client for which a node sends the request, or empty. It is ignored if a client sends it.
+     * @param catalogVersion for a client whose open connection does not prove that it still waits, the catalog version that it knew when it
+     *     sent the script, or {@link #UNKNOWN_CATALOG_VERSION}. Null for any other client.
      */
-    public record SqlRequest(long requestId, @LongText String sql, String tokenHash) {}
+    public record SqlRequest(
+            long requestId,
+            @LongText String sql,
+            String tokenHash,
+            @Nullable Long catalogVersion) {
+        public static final long UNKNOWN_CATALOG_VERSION = 0;
+    }
 
     /** Names an earlier {@link SqlRequest} to the same node. */
     public record OutcomeRequest(long requestId) {}

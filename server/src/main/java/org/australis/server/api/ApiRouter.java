@@ -18,6 +18,7 @@ import org.australis.client.AustralisClient;
 import org.australis.client.json.StatusJsonWriter;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
+import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.security.Permission;
 import org.australis.server.http.HttpExchange;
@@ -68,7 +69,18 @@ public final class ApiRouter implements HttpHandler {
                     node.checkReadiness();
                     exchange.respondWithJson(Map.of("status", "ready"));
                 }),
-                new Route("POST", "/v1/sql", Permission.ADMIN, Set.of(), (exchange, _) -> executeSql(exchange)),
+                new Route(
+                        "GET",
+                        "/v1/catalog",
+                        Permission.ADMIN,
+                        Set.of(),
+                        (exchange, _) -> exchange.respondWithJson(Map.of("version", node.fetchCatalogVersion()))),
+                new Route(
+                        "POST",
+                        "/v1/sql",
+                        Permission.ADMIN,
+                        Set.of("catalog_version"),
+                        (exchange, _) -> executeSql(exchange)),
                 new Route(
                         "GET",
                         "/v1/tables/([^/]+)",
@@ -156,7 +168,20 @@ public final class ApiRouter implements HttpHandler {
         } catch (CharacterCodingException _) {
             throw AustralisException.invalid("the SQL text is not valid UTF-8");
         }
-        exchange.respondWithJson(node.runAsPrincipal(exchange, admin -> admin.executeSql(sql)));
+        long catalogVersion = parseCatalogVersion(exchange.getParameters().getOrDefault("catalog_version", List.of()));
+        exchange.respondWithJson(node.runAsPrincipal(exchange, admin -> admin.executeSql(sql, catalogVersion)));
+    }
+
+    private static long parseCatalogVersion(List<String> values) {
+        if (values.isEmpty()) {
+            return AdminMethods.SqlRequest.UNKNOWN_CATALOG_VERSION;
+        }
+        String text = values.getLast();
+        if (!text.matches("[0-9]{1,18}")) {
+            throw AustralisException.invalid("parameter catalog_version is " + Values.quoteText(text)
+                    + "; expected the version from GET /v1/catalog");
+        }
+        return Long.parseLong(text);
     }
 
     private void sendStatus(HttpExchange exchange, String query) {

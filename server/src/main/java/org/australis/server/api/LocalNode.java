@@ -16,7 +16,6 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.schema.TableDefinition;
 import org.australis.node.ClusterNode;
-import org.australis.node.admin.PauseGuard;
 import org.australis.protocol.security.Principal;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.server.http.HttpExchange;
@@ -25,11 +24,7 @@ import org.australis.transport.rpc.CallerCheck;
 
 /** What the HTTP API asks of its own node. Each method blocks until the event loop has answered. */
 public record LocalNode(
-        ProcessEnvironment process,
-        Endpoint endpoint,
-        ClusterNode clusterNode,
-        AustralisClient client,
-        PauseGuard pauseGuard) {
+        ProcessEnvironment process, Endpoint endpoint, ClusterNode clusterNode, AustralisClient client) {
     private static final long HEALTH_TIMEOUT_SECONDS = 2;
 
     TableDefinition getTableDefinition(String table) {
@@ -76,12 +71,16 @@ public record LocalNode(
             return result;
         };
         try {
-            return process.submit(() -> change.apply(new AdminClient(
-                            endpoint, exchange.getPrincipal().tokenHash(), pauseGuard.guardCheck(check))))
+            return process.submit(() -> change.apply(
+                            new AdminClient(endpoint, exchange.getPrincipal().tokenHash(), check)))
                     .join();
         } catch (CompletionException exception) {
             throw Futures.unwrapError(exception);
         }
+    }
+
+    long fetchCatalogVersion() {
+        return process.submit(clusterNode::fetchCatalogVersion).join();
     }
 
     /** Throws UNAVAILABLE unless the event loop runs a task in time. */

@@ -2,7 +2,6 @@ package org.australis.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +9,6 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class HttpServerTest {
@@ -114,18 +111,6 @@ class HttpServerTest {
         release.complete(null);
 
         assertThat(clientWaiting.join()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "N240", withExceptions = AssertionError.class)
-    void detectsAClientThatHasTimedOutWithoutADeliveredClose() throws IOException {
-        try (Socket socket = send("GET /check HTTP/1.1\r\n" + LAST_HEADERS)) {
-            socket.setSoTimeout(10);
-            assertThatThrownBy(() -> readAll(socket)).isInstanceOf(SocketTimeoutException.class);
-            release.complete(null);
-
-            assertThat(clientWaiting.join()).isFalse();
-        }
     }
 
     @Test

@@ -134,7 +134,8 @@ final class QueryDriver {
         }
 
         inputFrontierAtDrop = streams.stream()
-                .filter(stream -> versionsByNumber.values().stream().anyMatch(version -> version.shape().matches(stream)))
+                .filter(stream -> versionsByNumber.values().stream()
+                        .anyMatch(version -> version.shape().matches(stream)))
                 .mapToLong(StreamDriver::findAcknowledgedFrontier)
                 .reduce(inputFrontierAtDrop, Math::min);
         dropRequestTime = Math.min(dropRequestTime, context.world().getTime());
@@ -249,7 +250,8 @@ final class QueryDriver {
                 && (failure.contains("was dropped")
                         || (mayFail && failure.contains("has a gap"))
                         || (failure.contains("stopped before")
-                                && (subscriber.findGapEnd() > context.eventTimeOrigin() + dropRequestTime || Math.max(start, subscriber.getFrontier()) >= inputFrontierAtDrop)));
+                                && (subscriber.findGapEnd() > context.eventTimeOrigin() + dropRequestTime
+                                        || Math.max(start, subscriber.getFrontier()) >= inputFrontierAtDrop)));
     }
 
     private boolean hasUnavoidableGap(RecordSubscriber subscriber) {

@@ -1,12 +1,11 @@
 package org.australis.simulation.lifecycle;
 
-import java.util.function.BooleanSupplier;
-import org.australis.core.time.SpanSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.australis.client.RowBuffer;
 import org.australis.client.admin.AdminClient;
@@ -15,6 +14,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +37,8 @@ final class StreamDriver implements StreamHistory {
     private final List<Long> acknowledgedSeconds = new ArrayList<>();
     private final List<Long> uncertainSeconds = new ArrayList<>();
     private final SpanSet acknowledgedSpans = new SpanSet();
-private BooleanSupplier isSourceUp = () -> true;
-private @Nullable SourceSender sender;
+    private BooleanSupplier isSourceUp = () -> true;
+    private @Nullable SourceSender sender;
     private long boundary = Timestamps.BEGINNING;
     private long nextSecond;
     private long silenceEnd;
@@ -161,13 +161,19 @@ private @Nullable SourceSender sender;
         if (sender != null) {
             mayHaveAbandonedSpan = true;
             delayNextSegment(context.drawDurationNanos());
-            context.world().schedule(context.drawDurationNanos(), () -> context.statements().runStatement(() -> drawAlterStatement("ABANDON HOLES"), _ -> {}));
+            context.world()
+                    .schedule(
+                            context.drawDurationNanos(),
+                            () -> context.statements()
+                                    .runStatement(() -> drawAlterStatement("ABANDON HOLES"), _ -> {}));
         }
     }
 
     /** Returns the end of the acknowledged prefix, or {@code Timestamps.END} before CREATE STREAM is sent. */
     long findAcknowledgedFrontier() {
-        return requestTime == Timestamps.END ? Timestamps.END : acknowledgedSpans.findContiguousEnd(Timestamps.BEGINNING);
+        return requestTime == Timestamps.END
+                ? Timestamps.END
+                : acknowledgedSpans.findContiguousEnd(Timestamps.BEGINNING);
     }
 
     /** Replaces the sender. The new one sends the segments that had no outcome. */
@@ -243,7 +249,9 @@ private @Nullable SourceSender sender;
             return;
         }
 
-        while (context.world().getTime() >= silenceEnd && isSourceUp.getAsBoolean() && nextSecond < (context.getEventTime() + clockLeadNanos) / Timestamps.SECOND) {
+        while (context.world().getTime() >= silenceEnd
+                && isSourceUp.getAsBoolean()
+                && nextSecond < (context.getEventTime() + clockLeadNanos) / Timestamps.SECOND) {
             long second = nextSecond++;
             scheduleSegment(nextDelayNanos, new Span(boundary, nextSecond * Timestamps.SECOND), second, nextRowCount);
             nextDelayNanos = 0;
@@ -262,8 +270,8 @@ private @Nullable SourceSender sender;
                         .send(List.of(String.valueOf(id)), span.from(), span.to(), rows.takeRows()),
                 _ -> {
                     outstandingCount--;
-acknowledgedSpans.add(span.from(), span.to());
-acknowledgedSeconds.addAll(Collections.nCopies(rowCount, second));
+                    acknowledgedSpans.add(span.from(), span.to());
+                    acknowledgedSeconds.addAll(Collections.nCopies(rowCount, second));
                 },
                 error -> {
                     outstandingCount--;

@@ -1,8 +1,8 @@
 package org.australis.simulation.lifecycle;
 
-import java.util.EnumSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,15 +36,15 @@ final class Workload {
         RESTART_SOURCE,
         SEND_BURST,
         DELAY_SEGMENT,
-ABANDON_HOLES,
-STEP_SOURCE_CLOCK,
+        ABANDON_HOLES,
+        STEP_SOURCE_CLOCK,
         CREATE_QUERY,
         REPLACE_QUERY,
         REPLACE_QUERY_OPTIONS,
         RESUME_QUERY,
         DROP_QUERY,
-DROP_QUERY_IN_OUTAGE,
-ADD_SUBSCRIBER,
+        DROP_QUERY_IN_OUTAGE,
+        ADD_SUBSCRIBER,
         PAUSE_SUBSCRIBER
     }
 
@@ -62,8 +62,9 @@ ADD_SUBSCRIBER,
         this.context = context;
         random = context.random();
         Stream.of(Action.values())
-                .forEach(action -> actions.addAll(
-                        Collections.nCopies(random.nextInt(action == Action.DROP_QUERY || action == Action.DROP_QUERY_IN_OUTAGE ? 2 : 4), action)));
+                .forEach(action -> actions.addAll(Collections.nCopies(
+                        random.nextInt(action == Action.DROP_QUERY || action == Action.DROP_QUERY_IN_OUTAGE ? 2 : 4),
+                        action)));
         subscriberEndpoints = Stream.of("subscriber-0", "subscriber-1")
                 .map(name -> context.cluster().createClient(name, context.drawRegion()))
                 .toList();
@@ -202,14 +203,14 @@ ADD_SUBSCRIBER,
             case SEND_BURST -> stream.sendBurst();
             case DELAY_SEGMENT -> stream.delayNextSegment(context.drawDurationNanos());
             case ABANDON_HOLES -> stream.abandonNextSegment();
-case STEP_SOURCE_CLOCK ->
+            case STEP_SOURCE_CLOCK ->
                 stream.setClockLead(random.nextLong(-20 * Timestamps.SECOND, context.maxClockLeadNanos()));
             case CREATE_QUERY -> createQuery();
             case REPLACE_QUERY -> query.replaceQuery(drawShape());
             case REPLACE_QUERY_OPTIONS -> query.replaceQuery(null);
             case RESUME_QUERY -> query.resumeQuery();
             case DROP_QUERY -> query.dropQuery(streams);
-case DROP_QUERY_IN_OUTAGE -> dropQueryInOutage(stream, query);
+            case DROP_QUERY_IN_OUTAGE -> dropQueryInOutage(stream, query);
             case ADD_SUBSCRIBER -> query.addSubscriber();
             case PAUSE_SUBSCRIBER -> query.pauseSubscriber();
         }
@@ -235,7 +236,8 @@ case DROP_QUERY_IN_OUTAGE -> dropQueryInOutage(stream, query);
     private QueryShape drawShape() {
         QueryShape.Kind kind = random.nextInt(4) == 0
                 ? QueryShape.Kind.DISTINCT_PAIRS
-                : context.drawElement(List.copyOf(EnumSet.range(QueryShape.Kind.FILTER, QueryShape.Kind.DISTINCT_PAIRS)));
+                : context.drawElement(
+                        List.copyOf(EnumSet.range(QueryShape.Kind.FILTER, QueryShape.Kind.DISTINCT_PAIRS)));
         return new QueryShape(kind, drawSelection(), drawSelection());
     }
 

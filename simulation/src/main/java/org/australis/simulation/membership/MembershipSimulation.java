@@ -85,9 +85,11 @@ public final class MembershipSimulation implements SeededSimulation {
         private final List<RecordChecker> checkers = new ArrayList<>();
 
         void runActions() {
-            cluster.executeSql("CREATE TABLE " + QueryShape.VERSION_TABLE + " (ts TIMESTAMP(6) NOT NULL, id INT PRIMARY KEY);"
-                    + "CREATE STREAM 'versions' INTO " + QueryShape.VERSION_TABLE + " WITH (region = '" + drawElement(TOPOLOGY.listRegions())
-                    + "', start = '1970-01-02T00:00:00Z')");
+            cluster.executeSql(
+                    "CREATE TABLE " + QueryShape.VERSION_TABLE + " (ts TIMESTAMP(6) NOT NULL, id INT PRIMARY KEY);"
+                            + "CREATE STREAM 'versions' INTO " + QueryShape.VERSION_TABLE + " WITH (region = '"
+                            + drawElement(TOPOLOGY.listRegions())
+                            + "', start = '1970-01-02T00:00:00Z')");
             for (String table : TABLES) {
                 String sql = "CREATE TABLE " + table + " (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL)"
                         + " WITH (time_column = 'ts', stream_column = 'stream_id', retention = '"
@@ -112,8 +114,9 @@ public final class MembershipSimulation implements SeededSimulation {
                     world.getTime(),
                     streams.stream().filter(StreamClient::isActive).toList());
             streams.forEach(stream -> stream.stopStream("CLOSE"));
-            statements.runStatement(() -> "ALTER STREAM 'versions' INTO " + QueryShape.VERSION_TABLE + " CLOSE", _ -> {});
-waitForRecords(Timestamps.END, streams);
+            statements.runStatement(
+                    () -> "ALTER STREAM 'versions' INTO " + QueryShape.VERSION_TABLE + " CLOSE", _ -> {});
+            waitForRecords(Timestamps.END, streams);
             checkers.forEach(checker -> checker.checkRecord(streams));
         }
 

@@ -18,7 +18,7 @@ public record QueryShape(Kind kind, Selection left, Selection right) {
 
     static final String VERSION_TABLE = "labels";
 
- private static final int SLIDE_SECONDS = 5;
+    private static final int SLIDE_SECONDS = 5;
 
     public enum Kind {
         /** Has the rows of {@link #FILTER}, and reads the versions of {@link #VERSION_TABLE}. */
@@ -136,14 +136,15 @@ public record QueryShape(Kind kind, Selection left, Selection right) {
     }
 
     public long computeResultTime(ResultRow row) {
-        boolean hasWindows = kind != Kind.TEMPORAL_JOIN && kind != Kind.FILTER && kind != Kind.UNION && kind != Kind.ANTI_JOIN;
+        boolean hasWindows =
+                kind != Kind.TEMPORAL_JOIN && kind != Kind.FILTER && kind != Kind.UNION && kind != Kind.ANTI_JOIN;
         return row.second() * Timestamps.SECOND + (hasWindows ? Timestamps.SECOND - 1 : 0);
     }
 
     public String formatSql() {
         return switch (kind) {
             case TEMPORAL_JOIN -> left.formatTemporalJoin();
-case FILTER -> left.formatFilter();
+            case FILTER -> left.formatFilter();
             case WINDOW -> left.formatWindow();
             case UNION -> left.formatFilter() + " UNION ALL " + right.formatFilter();
             case ANTI_JOIN ->

@@ -1,7 +1,5 @@
 package org.australis.simulation.membership;
 
-import org.australis.simulation.invariant.Violation;
-import org.australis.simulation.invariant.ViolationError;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +10,8 @@ import org.australis.client.source.SourceSender;
 import org.australis.core.io.Futures;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.simulation.invariant.Violation;
+import org.australis.simulation.invariant.ViolationError;
 import org.australis.testkit.SimulatedWorld;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -144,9 +144,12 @@ final class StreamClient implements StreamRows {
 
     private void startSource(TableDefinition definition, long start) {
         if (start > world.getTime() + MAX_START_LEAD_NANOS) {
-            world.fail(new ViolationError(Violation.Severity.SAFETY, "stream " + id + " of " + table + " refuses rows before " + Timestamps.format(start)));
+            world.fail(new ViolationError(
+                    Violation.Severity.SAFETY,
+                    "stream " + id + " of " + table + " refuses rows before " + Timestamps.format(start)));
         }
-        if (sender == null) { sender = new SourceSender(endpoint, table);
+        if (sender == null) {
+            sender = new SourceSender(endpoint, table);
             rows = new RowBuffer(definition);
             nextSecond = Math.max(
                     Math.ceilDiv(Math.max(0, start), Timestamps.SECOND),

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the seeds of {@code australis soak --lifecycle}. {@code -DsoakSeeds=A,B} selects others. */
 class LifecycleSimulationTest {
@@ -34,5 +33,4 @@ class LifecycleSimulationTest {
     void replacementOfAFailedQueryLeavesNoGap() {
         recordsFollowFromTheAcknowledgedRowsAndTheReplies(7341804);
     }
-
-    }
+}

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -138,12 +139,16 @@ final class OptionList {
                 : getDuration(name, Timestamps.END, Timestamps.END);
     }
 
-    /** Returns {@code Timestamps.BEGINNING} if the option is absent. */
-    long getTimestamp(String name) {
+    /** Accepts every time that the reply of a replacement can name. */
+    OptionalLong findTimestamp(String name) {
         Token value = values.get(name);
-        return value == null
-                ? Timestamps.BEGINNING
-                : value.position().locateErrors(() -> TimestampParser.parseTimestamp(value.text()));
+        if (value == null) {
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(
+                value.getLowerCaseText().equals(Timestamps.format(Timestamps.BEGINNING))
+                        ? Timestamps.BEGINNING
+                        : value.position().locateErrors(() -> TimestampParser.parseTimestamp(value.text())));
     }
 
     StartOption getStart() {

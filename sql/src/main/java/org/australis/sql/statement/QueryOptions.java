@@ -3,6 +3,7 @@ package org.australis.sql.statement;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ import org.australis.sql.syntax.Position;
  * The options of CREATE QUERY, with the defaults applied.
  *
  * @param regions the regions that each get a whole chain, or empty if the cluster chooses
- * @param boundary the exact boundary of a replacement, or {@code Timestamps.BEGINNING} if the statement chooses it
+ * @param boundary the exact boundary of a replacement, or empty if the statement chooses it
  * @param keyTerms the text of each {@link KeyTerm}; empty for all columns
  * @param retentionNanos {@code Timestamps.END} if unlimited
  * @param keyPosition the position of the {@code key} option's value
@@ -26,7 +27,7 @@ public record QueryOptions(
         List<String> regions,
         PlannerOptions plannerOptions,
         StartOption start,
-        long boundary,
+        OptionalLong boundary,
         List<String> keyTerms,
         long retentionNanos,
         Position keyPosition) {

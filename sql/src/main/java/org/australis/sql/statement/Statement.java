@@ -82,9 +82,9 @@ public sealed interface Statement {
     enum StreamAction {
         PAUSE,
         RESUME,
-CLOSE,
-ABANDON_HOLES
-}
+        CLOSE,
+        ABANDON_HOLES
+    }
 
     /** What SHOW lists. */
     enum ShowTarget {

@@ -165,7 +165,7 @@ public final class StatementParser {
                         options.getChoice("placement", List.of(Placement.values())),
                         options.getInteger("parallelism", 1, MAX_PARALLELISM)),
                 options.getStart(),
-                options.getTimestamp("boundary"),
+                options.findTimestamp("boundary"),
                 options.getList("key"),
                 options.getLimit("retention"),
                 key == null ? position : key.position());
@@ -269,7 +269,9 @@ public final class StatementParser {
                 return choice;
             }
         }
-        throw cursor.createSyntaxError(
-                "one of " + Arrays.stream(choices).map(choice -> choice.name().replace('_', ' ')).collect(Collectors.joining(", ")));
+        throw cursor.createSyntaxError("one of "
+                + Arrays.stream(choices)
+                        .map(choice -> choice.name().replace('_', ' '))
+                        .collect(Collectors.joining(", ")));
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
@@ -61,7 +62,7 @@ class StatementParserTest {
                         List.of("r01", "r02", "r03"),
                         new PlannerOptions(Placement.STAGED, 4),
                         new StartOption.At(Timestamps.SECOND),
-                        Timestamps.BEGINNING,
+                        OptionalLong.empty(),
                         List.of("B"),
                         86_400 * Timestamps.SECOND,
                         new Position("", 2, 41)));
@@ -81,7 +82,7 @@ class StatementParserTest {
                         List.of(),
                         PlannerOptions.DEFAULT,
                         new StartOption.Latest(),
-                        Timestamps.BEGINNING,
+                        OptionalLong.empty(),
                         List.of(),
                         Timestamps.END,
                         START));

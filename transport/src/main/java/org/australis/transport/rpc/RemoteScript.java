@@ -11,6 +11,7 @@ import org.australis.protocol.admin.AdminMethods.ScriptOutcome;
 import org.australis.protocol.admin.AdminMethods.SqlRequest;
 import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A script that runs on another node. It is sent once. If the connection fails, as it does when a busy node is silent for
@@ -37,16 +38,17 @@ public final class RemoteScript {
 
     public static CompletableFuture<SqlResponse> execute(
             Endpoint endpoint, String nodeName, RpcMethod<SqlRequest, SqlResponse> method, String sql) {
-        return execute(endpoint, nodeName, method, sql, "", CallerCheck.LOCAL);
+        return execute(endpoint, nodeName, method, sql, "", null, CallerCheck.LOCAL);
     }
 
-    /** Sends a script for the client whose token has {@code tokenHash}. */
+    /** Sends a script for the client whose token has {@code tokenHash}. See {@link SqlRequest}. */
     public static CompletableFuture<SqlResponse> execute(
             Endpoint endpoint,
             String nodeName,
             RpcMethod<SqlRequest, SqlResponse> method,
             String sql,
             String tokenHash,
+            @Nullable Long catalogVersion,
             CallerCheck upstreamCheck) {
         RemoteScript script = new RemoteScript(endpoint, nodeName, upstreamCheck);
         Futures.addCallbacks(
@@ -54,7 +56,7 @@ public final class RemoteScript {
                         .call(
                                 nodeName,
                                 method,
-                                new SqlRequest(script.requestId, sql, tokenHash),
+                                new SqlRequest(script.requestId, sql, tokenHash, catalogVersion),
                                 SCRIPT_TIMEOUT_NANOS,
                                 upstreamCheck),
                 script.result::complete,
