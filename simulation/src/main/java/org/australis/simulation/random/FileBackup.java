@@ -56,7 +56,8 @@ final class FileBackup {
                 + (reboots ? " after a reboot" : "");
     }
 
-    private void copyFiles(int remainingStepCount) {
+    /** Copies each remaining file with the probability {@code 1 / remainingStepCount}. */
+    void copyFiles(int remainingStepCount) {
         for (String path : Objects.requireNonNullElseGet(initialListing, node.getDisk()::listFiles)) {
             if (random.nextInt(remainingStepCount) == 0 && copiedPaths.add(path)) {
                 node.getDisk().copyFile(path, backup);

@@ -12,12 +12,10 @@ import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
-import org.australis.simulation.SimulatedCluster;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.History;
 import org.australis.simulation.invariant.Correction;
@@ -32,8 +30,6 @@ public final class RandomSimulation implements SeededSimulation {
     private static final long SLOW_FAULT_NANOS = Correction.BOUND_NANOS + 5 * Timestamps.SECOND;
     /** On the longest links, the planner refuses a 1 s bound for a query with several stages. */
     private static final long MAX_RAISED_DELAY_NANOS = 1500 * MILLISECOND;
-
-    private static final int RESTORES_PER_EPISODE = 3;
 
     private final SimulatedWorld world;
     private final SplittableRandom random;
@@ -62,7 +58,7 @@ public final class RandomSimulation implements SeededSimulation {
         this.drawsCapacities = drawsCapacities;
     }
 
-    /** Makes a {@link FileBackup} of each node run during each episode of faults. Some nodes are then restored in turn. */
+    /** Adds a {@link BackupEpisode} to each episode of faults. */
     public RandomSimulation enableBackups() {
         drawsBackups = true;
         return this;
@@ -120,7 +116,7 @@ public final class RandomSimulation implements SeededSimulation {
             for (int episode = random.nextInt(1, 4); episode > 0 && !faultKinds.isEmpty(); episode--) {
                 long durationNanos = scheduleEpisode(injector);
                 if (drawsBackups && !hasLatentDamage) {
-                    runBackups(simulation.getCluster(), durationNanos);
+                    new BackupEpisode(world, simulation.getCluster(), random, this::recordStep).run(durationNanos);
                 } else {
                     world.runFor(durationNanos);
                 }
@@ -202,20 +198,6 @@ public final class RandomSimulation implements SeededSimulation {
         }
         return durationNanos
                 + (erasesDisk || drawsBackups ? Correction.BOUND_NANOS : random.nextInt(8000) * MILLISECOND);
-    }
-
-    private void runBackups(SimulatedCluster cluster, long episodeNanos) {
-        List<FileBackup> backups = new ArrayList<>();
-        for (ClusterConfig.Node node : cluster.getConfig().nodes()) {
-            long durationNanos = episodeNanos - random.nextLong(Correction.BOUND_NANOS);
-            backups.add(new FileBackup(world, world.getProcess(node.name()), random.nextLong(), durationNanos));
-        }
-        world.runFor(episodeNanos);
-        Collections.shuffle(backups, random);
-        for (FileBackup backup : backups.subList(0, RESTORES_PER_EPISODE)) {
-            recordStep(backup.restoreNode());
-            world.runFor(Correction.BOUND_NANOS);
-        }
     }
 
     private static String describePlacement(CatalogSnapshot catalog) {

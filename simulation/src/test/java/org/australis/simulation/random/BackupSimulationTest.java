@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Runs seeds of {@code australis soak --backups --faults NODE_SPLIT}. {@code -DsoakSeeds=A,B} selects others. */
 class BackupSimulationTest {
     static LongStream listSeeds() {
-        return Stream.of(System.getProperty("soakSeeds", "1,2").split(",")).mapToLong(Long::parseLong);
+        return Stream.of(System.getProperty("soakSeeds", "9,16").split(",")).mapToLong(Long::parseLong);
     }
 
     @ParameterizedTest(name = "seed {0}")
