@@ -11,6 +11,11 @@ transaction stayed open in both, and no consumer could read past it.
 state vanish together, so they are published once, whatever the coordinator had decided.
 
 **Still open.** If only some partitions lack the marker, the outcome must equal that of the others. The coordinator has forgotten it, and Kafka's clients can write only an abort marker. Before transaction
-version 2, the epochs do not tell whether a marker exists. `publish` then fails and names the offset, where it hung. A marker that only the output topic lacks is not detected: the next commit there ends the transaction.
+version 2, the epochs do not tell whether a marker exists. `publish` then fails and names the offset, where it hung.
+
+**A marker that only the output topic lacks** was not detected, and the next commit there made aborted records visible. That was reproduced by
+removing an abort marker. Aborting every such transaction would lose committed records, and the epochs give the outcome only for the last one. The state
+now holds the offsets of its output, which costs one more round trip per transaction. A committed one is left for the next commit in its partition; if
+that transaction aborts instead, the abort marker covers both. `aTransactionThatLacksOnlyTheMarkerOfItsOutputKeepsItsOutcome` tests both outcomes.
 
 **Tests.** `PublishTimeoutTest.aTransactionWhoseMarkersKafkaHasLostIsAborted`, and `aTransactionThatLacksOnlyTheMarkerOfItsStateIsCommitted`, which is expected to fail.

@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -212,24 +213,55 @@ class PublishTimeoutTest extends SingleNodeFixture {
         assertPublishedAfterLostMarkers("partial", Map.of("partial.australis-state", 3));
     }
 
+    /** The two cases share one restart of the broker. */
+    @Test
+    void aTransactionThatLacksOnlyTheMarkerOfItsOutputKeepsItsOutcome() throws Exception {
+        for (String name : List.of("aborted", "committed")) {
+            createTable(name, 1);
+            broker.createTopic(name, 1);
+        }
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", "aborted"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("aborted", "aborted record")).get();
+            producer.abortTransaction();
+        }
+        waitForAbort("aborted");
+        runCommand("ingest", "committed", writeFile("1,1,10"), "--until", formatTime(2)).assertSuccess();
+        try (CommandProcess _ = startCommand(createPublishCommand("committed"))) {
+            assertThat(readFirstValues("committed")).hasSize(1);
+            waitForState("committed", TransactionState.COMPLETE_COMMIT);
+        }
+        truncateLogs(Map.of("aborted", 1, "committed", 1));
+
+        for (String name : List.of("aborted", "committed")) {
+            runCommand("ingest", name, writeFile("3,1,30"), "--close").assertSuccess();
+            runCommand(createPublishCommand(name)).assertSuccess();
+        }
+
+        assertThat(readFirstValues("aborted")).singleElement().asString().contains(":30");
+        assertThat(readFirstValues("committed")).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    private static Object[] createPublishCommand(String name) {
+        return new Object[] {"publish", name + "_rows", "--topic", name, "--transactional-id", name, "--kafka-config", broker.getConfigFile()};
+    }
+
     /** Truncates the log of each topic to its first batches, which removes the commit marker of the row's transaction. */
     private static void assertPublishedAfterLostMarkers(String name, Map<String, Integer> batchCountsByTopic)
             throws Exception {
         createTable(name, 1);
         broker.createTopic(name, 1);
         runCommand("ingest", name, writeFile("1,1,10"), "--close").assertSuccess();
-        Object[] command = {
-            "publish",
-            name + "_rows",
-            "--topic",
-            name,
-            "--transactional-id",
-            name,
-            "--kafka-config",
-            broker.getConfigFile()
-        };
+        Object[] command = createPublishCommand(name);
         runCommand(command).assertSuccess();
         waitForState(name, TransactionState.COMPLETE_COMMIT);
+        truncateLogs(batchCountsByTopic);
+        runCommand(command).assertSuccess();
+        assertThat(readFirstValues(name)).hasSize(1);
+    }
+
+    private static void truncateLogs(Map<String, Integer> batchCountsByTopic) throws Exception {
         broker.close();
         for (Map.Entry<String, Integer> entry : batchCountsByTopic.entrySet()) {
             Path log = directory.resolve("kafka/data/" + entry.getKey() + "-0/" + "0".repeat(20) + ".log");
@@ -241,13 +273,16 @@ class PublishTimeoutTest extends SingleNodeFixture {
             Files.write(log, Arrays.copyOf(bytes.array(), size));
         }
         broker.crashAndRestart();
-        runCommand(command).assertSuccess();
-        try (KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
-            int recordCount = 0;
-            while (recordCount == 0) {
-                recordCount = consumer.poll(Duration.ofMillis(100)).count();
+    }
+
+    /** Returns the values of the first poll that has any. */
+    private static List<String> readFirstValues(String topic) {
+        try (KafkaConsumer<String, String> consumer = broker.createConsumer(topic)) {
+            List<String> values = new ArrayList<>();
+            while (values.isEmpty()) {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
             }
-            assertThat(recordCount).isOne();
+            return values;
         }
     }
 

@@ -183,8 +183,13 @@ public final class KafkaPublisher {
         producer.beginTransaction();
         for (EventEncoder.Message message : records) {
             producer.send(new ProducerRecord<>(
-                    output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()));
+                    output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()), (metadata, error) -> {
+                if (error == null) {
+                    stateTopic.recordOutputOffset(metadata);
+                }
+            });
         }
+        producer.flush();
         stateTopic.createRecords(state, isInitial).forEachOrdered(producer::send);
         producer.commitTransaction();
         transactionNanos = null;

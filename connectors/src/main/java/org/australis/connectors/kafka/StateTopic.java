@@ -1,5 +1,8 @@
 package org.australis.connectors.kafka;
 
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -25,7 +28,7 @@ import org.australis.core.wire.Json;
 
 /** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
 final class StateTopic {
-    /** The encoders read all versions. Version 2 added tolerances, version 3 a state that is only a start time and entries of several records, and version 4 the id retention. */
+    /** The encoders read all versions. Version 2 added tolerances, version 3 a state that is only a start time and entries of several records, and version 4 the id retention and the output offsets. */
     private static final int VERSION = 4;
 
     /** In Base64, a part fits Kafka's default limit of 1 MiB per record. */
@@ -37,10 +40,17 @@ final class StateTopic {
     private final KafkaOutput output;
     private final TopicPartition partition;
     private final Consumer<String> messages;
+
+    /** The offset of the last record in each output partition that may lack a marker. The producer's thread updates it. */
+    private final Map<Integer, Long> outputOffsets = new ConcurrentHashMap<>();
+
+    /** The {@link #outputOffsets} of the last entry that was read. */
+    private @Nullable Map<Integer, Long> committedOffsets;
+
     private long firstId;
     private boolean isInitial;
 
-    /** {@code firstId} is 0 before version 3. {@code isInitial} tells that the state is only the start time, and nothing is published. */
+    /** {@code firstId} is 0 before version 3, and {@code outputOffsets} is null before version 4. {@code isInitial} tells that the state is only the start time, and nothing is published. */
     private record StoredState(
             int version,
             String query,
@@ -50,7 +60,7 @@ final class StateTopic {
             byte[] state,
             long firstId,
             boolean isInitial,
-            int part) {}
+            int part, @Nullable Map<Integer, Long> outputOffsets) {}
 
     StateTopic(KafkaOutput output, long firstId, Consumer<String> messages) {
         this.firstId = firstId;
@@ -62,6 +72,7 @@ final class StateTopic {
     /** Returns the committed entries from the last snapshot on. Call it after {@code initTransactions} has ended the earlier run's transaction. An empty initial entry stands for no state. */
     List<byte[]> loadState() throws InterruptedException {
         isInitial = false;
+        committedOffsets = Map.of();
         List<ByteArrayOutputStream> entries = new ArrayList<>();
         try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
             List<TopicPartition> outputPartitions = TopicConsumer.listPartitions(consumer, output.topic());
@@ -81,6 +92,8 @@ final class StateTopic {
                     addEntry(record, entries);
                 }
             }
+            outputOffsets.clear();
+            outputOffsets.putAll(HangingTransactions.abortUncommittedOutput(output, outputPartitions, committedOffsets, messages));
         }
         entries.removeIf(entry -> entry.size() == 0 && isInitial);
         return entries.stream().map(ByteArrayOutputStream::toByteArray).toList();
@@ -96,7 +109,11 @@ final class StateTopic {
         return isInitial;
     }
 
-    /** Returns the consecutive parts of {@code entry}, which must be in one transaction. */
+    void recordOutputOffset(RecordMetadata record) {
+        outputOffsets.put(record.partition(), record.offset());
+    }
+
+    /** Returns the consecutive parts of {@code entry}, which must be in one transaction, after the offsets of its output are recorded. */
     Stream<ProducerRecord<byte[], byte[]>> createRecords(EventEncoder.StateEntry entry, boolean isInitialEntry) {
         byte[] bytes = entry.bytes();
         return IntStream.range(0, Math.max(1, Math.ceilDiv(bytes.length, PART_BYTES)))
@@ -111,7 +128,7 @@ final class StateTopic {
                                     bytes, part * PART_BYTES, Math.min(bytes.length, (part + 1) * PART_BYTES)),
                             firstId,
                             isInitialEntry,
-                            part);
+                            part, outputOffsets);
                     String key = entry.index() + (part == 0 ? "" : "." + part) + " " + output.transactionalId();
                     return new ProducerRecord<>(
                             partition.topic(),
@@ -134,6 +151,7 @@ final class StateTopic {
             }
             entries.getLast().writeBytes(validateState(stored));
             isInitial = stored.isInitial();
+            committedOffsets = stored.outputOffsets();
             firstId = stored.firstId() == 0 ? firstId : stored.firstId();
         }
     }
