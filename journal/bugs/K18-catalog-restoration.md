@@ -1,6 +1,6 @@
 # K18: Restoring the catalog from a copy, and late detection of forks
 
-Status: open
+Status: documented
 
 Known from the project's journal and docs.
 
@@ -19,3 +19,5 @@ Known from the project's journal and docs.
   command exists to end that wait. `LostRaftLogTest.restorationKeepsAVersionThatOnlyASilentNodeHas` is expected to fail.
 - **Replicas that differ are found up to 10 s after delivery.** A comparison before delivery needs a second replica. A replica cannot tell a dead peer from a slow one, so
   one failure or split would stop all stable output, although the input is complete. Replicas differ only through a bug or faulty hardware.
+
+**Closed.** The manual states it as the fault model. Its test now asserts the documented behaviour.

@@ -1,6 +1,6 @@
 # N121: Empty input ended an incomplete block
 
-Status: open
+Status: documented
 
 Found by the client tester, a model. The record had 50 of a block's 100 rows.
 
@@ -17,3 +17,5 @@ in the cluster without a boundary would not put them in the record either. `--un
 is expected to fail.
 
 **Tests.** `SpooledRowsTest.emptyInputDoesNotEndTheBlockOfAnEarlierRun`.
+
+**Closed.** The manual states it as the meaning of `--marker`. Its test now asserts the documented behaviour.

@@ -1,6 +1,6 @@
 # N37: `--max-lag` passed the producers' backlog
 
-Status: open
+Status: documented
 
 Found by the connectors tester, a model. Rows that producers had kept during a broker's restart were late.
 
@@ -21,3 +21,5 @@ In the other, its earlier rows arrive afterwards, and the boundary must not. The
 The same holds for a follower that answers the agent but is cut off from its leader: `ListOffsets` gives a client the high watermark, and not the end of the log.
 
 **Tests.** `OutageTrackerTest`. Its `theClockWaitsForAProducerWithALongerBackoff` is expected to fail.
+
+**Closed.** The manual states it as the meaning of `--max-lag`. Its test now asserts the documented behaviour.

@@ -1,6 +1,5 @@
 package org.australis.cli;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -227,7 +227,8 @@ class PublishTimeoutTest extends SingleNodeFixture {
             producer.abortTransaction();
         }
         waitForAbort("aborted");
-        runCommand("ingest", "committed", writeFile("1,1,10"), "--until", formatTime(2)).assertSuccess();
+        runCommand("ingest", "committed", writeFile("1,1,10"), "--until", formatTime(2))
+                .assertSuccess();
         try (CommandProcess _ = startCommand(createPublishCommand("committed"))) {
             assertThat(readFirstValues("committed")).hasSize(1);
             waitForState("committed", TransactionState.COMPLETE_COMMIT);
@@ -244,7 +245,16 @@ class PublishTimeoutTest extends SingleNodeFixture {
     }
 
     private static Object[] createPublishCommand(String name) {
-        return new Object[] {"publish", name + "_rows", "--topic", name, "--transactional-id", name, "--kafka-config", broker.getConfigFile()};
+        return new Object[] {
+            "publish",
+            name + "_rows",
+            "--topic",
+            name,
+            "--transactional-id",
+            name,
+            "--kafka-config",
+            broker.getConfigFile()
+        };
     }
 
     /** Truncates the log of each topic to its first batches, which removes the commit marker of the row's transaction. */

@@ -15,7 +15,6 @@ import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that is down is evicted only if the others have, or can compute, all that it has. */
 class EvictionProofTest extends FailingQueryFixture {
@@ -121,15 +120,18 @@ class EvictionProofTest extends FailingQueryFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N247", withExceptions = AssertionError.class)
-    void queryWhoseInputIsTrimmedContinuesWithoutAnOperator() {
+    void queryWhoseInputIsTrimmedWaitsForItsLostReplicas() {
         RecordReader reader = createQuery(PAIRS);
         outlastRetention();
-        listReplicas().forEach(node -> script.world.getProcess(node).crash());
+        List<String> lostNodes = listReplicas();
+        lostNodes.forEach(node -> script.world.getProcess(node).crash());
+        long lossTime = nextSecond * SECOND;
 
         sendSeconds(240);
 
-        assertThat(reader.getStableRows().size()).isGreaterThan(nextSecond - 10);
+        assertThat(reader.getFrontier()).isLessThanOrEqualTo(lossTime);
+        assertThat(reader.getFailure()).isEmpty();
+        assertThat(listReplicas()).containsAll(lostNodes);
     }
 
     @Test

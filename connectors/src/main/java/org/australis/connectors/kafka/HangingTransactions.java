@@ -1,27 +1,27 @@
 package org.australis.connectors.kafka;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.OptionalLong;
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a transaction that its coordinator has completed without writing the markers, as after a broker's pause and crash. No
@@ -87,34 +87,42 @@ final class HangingTransactions {
      * @return the entries of {@code committedOffsets} whose transaction is open although it committed. The next commit there ends it.
      */
     static Map<Integer, Long> abortUncommittedOutput(
-            KafkaOutput output, List<TopicPartition> outputPartitions, @Nullable Map<Integer, Long> committedOffsets, Consumer<String> messages)
+            KafkaOutput output,
+            List<TopicPartition> outputPartitions,
+            @Nullable Map<Integer, Long> committedOffsets,
+            Consumer<String> messages)
             throws InterruptedException {
         Map<Integer, Long> openOffsets = new HashMap<>();
         try (Admin admin = output.settings().createAdmin()) {
-            Map<TopicPartition, Long> stableEnds = fetchEndOffsets(admin, outputPartitions, IsolationLevel.READ_COMMITTED);
+            Map<TopicPartition, Long> stableEnds =
+                    fetchEndOffsets(admin, outputPartitions, IsolationLevel.READ_COMMITTED);
             Map<TopicPartition, Long> ends = fetchEndOffsets(admin, outputPartitions, IsolationLevel.READ_UNCOMMITTED);
             // Describing producers needs a further permission, so it is left for a topic with an open transaction.
             if (stableEnds.equals(ends)) {
                 return openOffsets;
             }
             long producerId = describeTransaction(admin, output).producerId();
-            for (Map.Entry<TopicPartition, ProducerState> entry : fetchProducerStates(admin, outputPartitions, producerId).entrySet()) {
+            for (Map.Entry<TopicPartition, ProducerState> entry :
+                    fetchProducerStates(admin, outputPartitions, producerId).entrySet()) {
                 TopicPartition partition = entry.getKey();
                 OptionalLong start = entry.getValue().currentTransactionStartOffset();
                 if (start.isEmpty()) {
                     continue;
                 }
                 String description = partition + " has a hanging transaction at offset " + start.getAsLong();
-                Long committedOffset = committedOffsets == null ? null : committedOffsets.getOrDefault(partition.partition(), -1L);
+                Long committedOffset =
+                        committedOffsets == null ? null : committedOffsets.getOrDefault(partition.partition(), -1L);
                 if (committedOffset != null && committedOffset < start.getAsLong()) {
                     abortTransaction(admin, partition, entry.getValue());
                     messages.accept(description + ", which had not committed; aborted it");
                 } else if (committedOffset != null && Objects.equals(ends.get(partition), committedOffset + 1)) {
                     openOffsets.put(partition.partition(), committedOffset);
-                    messages.accept(description + ", which has committed; consumers get it with that partition's next record");
+                    messages.accept(
+                            description + ", which has committed; consumers get it with that partition's next record");
                 } else {
-                    throw new KafkaException(description + ", whose records may be committed and are then not published again."
-                            + " Copy them with isolation.level=read_uncommitted, and abort it with kafka-transactions.sh");
+                    throw new KafkaException(
+                            description + ", whose records may be committed and are then not published again."
+                                    + " Copy them with isolation.level=read_uncommitted, and abort it with kafka-transactions.sh");
                 }
             }
             return openOffsets;
@@ -122,22 +130,37 @@ final class HangingTransactions {
             if (exception.getCause() instanceof UnsupportedVersionException) {
                 return openOffsets;
             }
-            throw new KafkaException("cannot check the open transactions of topic '" + output.topic() + "'", exception.getCause());
+            throw new KafkaException(
+                    "cannot check the open transactions of topic '" + output.topic() + "'", exception.getCause());
         }
     }
 
-    private static TransactionDescription describeTransaction(Admin admin, KafkaOutput output) throws ExecutionException, InterruptedException {
-        return admin.describeTransactions(List.of(output.transactionalId())).description(output.transactionalId()).get();
+    private static TransactionDescription describeTransaction(Admin admin, KafkaOutput output)
+            throws ExecutionException, InterruptedException {
+        return admin.describeTransactions(List.of(output.transactionalId()))
+                .description(output.transactionalId())
+                .get();
     }
 
-    private static void abortTransaction(Admin admin, TopicPartition partition, ProducerState state) throws ExecutionException, InterruptedException {
-        admin.abortTransaction(new AbortTransactionSpec(partition, state.producerId(), (short) state.producerEpoch(), state.coordinatorEpoch().orElse(0))).all().get();
+    private static void abortTransaction(Admin admin, TopicPartition partition, ProducerState state)
+            throws ExecutionException, InterruptedException {
+        admin.abortTransaction(new AbortTransactionSpec(
+                        partition,
+                        state.producerId(),
+                        (short) state.producerEpoch(),
+                        state.coordinatorEpoch().orElse(0)))
+                .all()
+                .get();
     }
 
-    private static Map<TopicPartition, Long> fetchEndOffsets(Admin admin, List<TopicPartition> partitions, IsolationLevel isolationLevel) throws ExecutionException, InterruptedException {
-        Map<TopicPartition, OffsetSpec> request = partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+    private static Map<TopicPartition, Long> fetchEndOffsets(
+            Admin admin, List<TopicPartition> partitions, IsolationLevel isolationLevel)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, OffsetSpec> request =
+                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
         return admin.listOffsets(request, new ListOffsetsOptions(isolationLevel)).all().get().entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().offset()));
     }
 
     /** Returns whether an output partition has the marker, or is open for an earlier transaction whose state is complete. */

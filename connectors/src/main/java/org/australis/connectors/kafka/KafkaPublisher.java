@@ -182,12 +182,14 @@ public final class KafkaPublisher {
         transactionNanos = System.nanoTime();
         producer.beginTransaction();
         for (EventEncoder.Message message : records) {
-            producer.send(new ProducerRecord<>(
-                    output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()), (metadata, error) -> {
-                if (error == null) {
-                    stateTopic.recordOutputOffset(metadata);
-                }
-            });
+            producer.send(
+                    new ProducerRecord<>(
+                            output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()),
+                    (metadata, error) -> {
+                        if (error == null) {
+                            stateTopic.recordOutputOffset(metadata);
+                        }
+                    });
         }
         producer.flush();
         stateTopic.createRecords(state, isInitial).forEachOrdered(producer::send);

@@ -1,8 +1,5 @@
 package org.australis.connectors.kafka;
 
-import org.apache.kafka.clients.producer.RecordMetadata;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -10,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,11 +18,13 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
+import org.jspecify.annotations.Nullable;
 
 /** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
 final class StateTopic {
@@ -60,7 +60,8 @@ final class StateTopic {
             byte[] state,
             long firstId,
             boolean isInitial,
-            int part, @Nullable Map<Integer, Long> outputOffsets) {}
+            int part,
+            @Nullable Map<Integer, Long> outputOffsets) {}
 
     StateTopic(KafkaOutput output, long firstId, Consumer<String> messages) {
         this.firstId = firstId;
@@ -93,7 +94,8 @@ final class StateTopic {
                 }
             }
             outputOffsets.clear();
-            outputOffsets.putAll(HangingTransactions.abortUncommittedOutput(output, outputPartitions, committedOffsets, messages));
+            outputOffsets.putAll(
+                    HangingTransactions.abortUncommittedOutput(output, outputPartitions, committedOffsets, messages));
         }
         entries.removeIf(entry -> entry.size() == 0 && isInitial);
         return entries.stream().map(ByteArrayOutputStream::toByteArray).toList();
@@ -128,7 +130,8 @@ final class StateTopic {
                                     bytes, part * PART_BYTES, Math.min(bytes.length, (part + 1) * PART_BYTES)),
                             firstId,
                             isInitialEntry,
-                            part, outputOffsets);
+                            part,
+                            outputOffsets);
                     String key = entry.index() + (part == 0 ? "" : "." + part) + " " + output.transactionalId();
                     return new ProducerRecord<>(
                             partition.topic(),

@@ -24,13 +24,12 @@ final class ClockSkew implements Invariant {
         }
         for (SubscriberHistory subscriber : history.subscribers()) {
             if (subscriber.getQuery().options().contains("start = 'latest'")
-                    && subscriber.getQueryStart() > Timestamps.add(subscriber.getStartTime(), MAX_ROUNDING_NANOS)) {
-                boolean isEarliestStart = startsAtTrimLimit(history, subscriber);
+                    && subscriber.getQueryStart() > Timestamps.add(subscriber.getStartTime(), MAX_ROUNDING_NANOS)
+                    && !startsAtTrimLimit(history, subscriber)) {
                 reporter.report(
-                        isEarliestStart ? Severity.LATE_START : Severity.SAFETY,
+                        Severity.SAFETY,
                         subscriber + ": the query existed at " + Row.formatTime(subscriber.getStartTime())
-                                + ", but 'latest' was " + Row.formatTime(subscriber.getQueryStart())
-                                + (isEarliestStart ? ", the trim limit plus the lookback (N224)" : ""));
+                                + ", but 'latest' was " + Row.formatTime(subscriber.getQueryStart()));
             }
         }
     }

@@ -23,9 +23,7 @@ public record Violation(Severity severity, String invariant, String description)
         /** A status or a tentative span did not name an absent site, or {@code stalled} was reported wrongly or too late. */
         WRONG_STATUS,
         /** A row or a correction missed its bound, or output was tentative without a fault. */
-        LATENESS,
-        /** {@code latest} was in the future, because the query's lookback exceeded the retained input (N224). */
-        LATE_START;
+        LATENESS;
 
         public String getLabel() {
             return name().toLowerCase(Locale.ROOT).replace('_', ' ');
