@@ -26,6 +26,9 @@ Peers compare outlines: the term of each index. The outline came from the checkp
 Entries that contradict the checkpoint become a gap, which peers fill. The peers' comparison of outlines is then one of content, so clearing the unrepaired mark after it is sound.
 `MixedBackupTest` opens every mix of the files of two times, and every splice of one file.
 
+`soak --backups` first found nothing in 32 seeds with the fix reverted: a member that is cut off for long is evicted and deletes its copy, so truncations were rare, and the audit query
+reads only one member. With a failover of 1 to 2.5 s in each episode and a comparison of the members' logs, 2 of 24 seeds find it.
+
 Chunks of earlier versions have no terms. They are checked where a term begins in them, which finds N800's case but not a whole chunk of replaced entries.
 
 The other stores do not have the mistake:
