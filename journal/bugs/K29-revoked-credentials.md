@@ -1,6 +1,6 @@
 # K29: what a revoked credential can still do
 
-Status: open
+Status: fixed
 
 Known from the project's docs: a node that lacks a revocation accepts the token or the removed node.
 
@@ -27,3 +27,5 @@ Known from the project's docs: a node that lacks a revocation accepts the token 
   The holder can read, send rows, and pause or close streams there. `RevokedTokenTest.nodeThatIsCutOffRefusesTheToken` is expected to fail.
 - **A relay sees tokens and can assert any node's identity.** That needs TLS inside the tunnel, which was not built. It would take no right from a relay, which is a node: any node
   may write the catalog, and so create an admin token ([security](../security.md)), and it sees the token of each client that connects to it.
+
+**Closed.** TLS now runs [inside each tunnel](../tls-through-relays.md), and the HTTP clients read the revocations. The cut-off node is part of the fault model.

@@ -17,6 +17,7 @@ from urllib3.exceptions import ConnectTimeoutError, HTTPError, SSLError
 
 from australis._errors import AustralisError
 from australis._schema import JsonObject
+from australis._tls import create_tls_context
 
 LOG = logging.getLogger("australis")
 RETRY_DELAY_SECONDS = 0.2
@@ -42,7 +43,7 @@ class Transport:
         self.node_index = 0
         self._pool = urllib3.PoolManager(
             headers={"Authorization": f"Bearer {token}"},
-            ca_certs=None if ca_file is None else str(ca_file),
+            ssl_context=None if ca_file is None else create_tls_context(Path(ca_file)),
             maxsize=_POOL_SIZE,
             retries=False,
             blocksize=_BLOCK_BYTES,
@@ -75,7 +76,7 @@ class Transport:
                     raise
                 self.replace_node(node_index)
                 tls_failure_count = tls_failure_count + 1 if _is_certificate_error(error) else 0
-                can_retry = idempotent or isinstance(error, ConnectTimeoutError)
+                can_retry = idempotent or isinstance(error, ConnectTimeoutError) or _is_certificate_error(error)
                 if not can_retry or self.closed or tls_failure_count == len(self._urls) or time.monotonic() > deadline:
                     raise AustralisError("unavailable", f"{self._urls[node_index]}{path}: {error}") from error
                 LOG.warning("Retrying %s, which failed at %s: %s", path, self._urls[node_index], error)

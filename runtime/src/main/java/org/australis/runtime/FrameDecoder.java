@@ -1,6 +1,7 @@
 package org.australis.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.TooLongFrameException;
@@ -12,6 +13,13 @@ final class FrameDecoder extends ByteToMessageDecoder {
     private int maxFrameBytes = Transport.MAX_FRAME_BYTES;
     private boolean hasDecodedFrame;
     private boolean failed;
+
+    static ByteBuf encodeFrame(ByteBufAllocator allocator, byte[] frame) {
+        return allocator
+                .ioBuffer(Integer.BYTES + frame.length)
+                .writeInt(frame.length)
+                .writeBytes(frame);
+    }
 
     void limitFirstFrame(int maxBytes) {
         if (!hasDecodedFrame) {

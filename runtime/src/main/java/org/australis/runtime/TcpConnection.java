@@ -93,10 +93,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
             if (certifiedName.equals(nodeName)) {
                 reportConnect();
             } else if (error == null) {
-                closeAndNotify(target -> target.onVerificationFailure(
-                        certifiedName.isEmpty()
-                                ? "its certificate is revoked"
-                                : "its certificate is that of '" + certifiedName + "'"));
+                closeAndNotify(target -> target.onVerificationFailure(describeWrongCertificate(certifiedName)));
             } else if (error instanceof SSLException && !(error instanceof SslHandshakeTimeoutException)) {
                 closeAndNotify(target -> target.onVerificationFailure(describeError(error)));
             } else {
@@ -160,8 +157,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         if (!connected || channel == null || !channel.isActive()) {
             return;
         }
-        ByteBuf buffer = channel.alloc().ioBuffer(Integer.BYTES + frame.length);
-        channel.write(buffer.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+        channel.write(FrameDecoder.encodeFrame(channel.alloc(), frame), channel.voidPromise());
         if (!flushQueued) {
             flushQueued = true;
             loop.queueFlush(flushTask);
@@ -258,7 +254,13 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
                         handshake -> certifiedName = handshake.isSuccess() ? tls.getCertifiedName(tlsHandler) : "");
     }
 
-    private static String describeError(Throwable error) {
+    static String describeWrongCertificate(String certifiedName) {
+        return certifiedName.isEmpty()
+                ? "its certificate is revoked"
+                : "its certificate is that of '" + certifiedName + "'";
+    }
+
+    static String describeError(Throwable error) {
         if (error instanceof NotSslRecordException) {
             // The peer's bytes may hold a token, so no message that could quote them is passed on.
             return "the peer does not use TLS";

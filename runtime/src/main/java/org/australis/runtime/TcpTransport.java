@@ -143,6 +143,12 @@ final class TcpTransport implements Transport {
     }
 
     @Override
+    public @Nullable NestedTlsConnection createNestedTls(Connection carrier, @Nullable String nodeName) {
+        TlsContext tls = identity.tls();
+        return tls == null ? null : new NestedTlsChannel(tls, carrier, nodeName);
+    }
+
+    @Override
     public void listen(Function<Connection, Handler> acceptor) {
         ClusterConfig.Node node = config.getNode(identity.name());
         TlsContext tls = identity.tls();

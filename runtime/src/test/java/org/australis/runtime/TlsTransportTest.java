@@ -108,6 +108,16 @@ class TlsTransportTest {
     }
 
     @Test
+    void httpClientRefusesARevokedCertificate() throws IOException {
+        startServer(credentials.loadTlsContext(config, "a"));
+        connectAsHttpClient();
+        credentials.revokeCertificates("b");
+        connectAsHttpClient();
+        credentials.revokeCertificates("a");
+        assertThatThrownBy(this::connectAsHttpClient).hasMessageContaining("node a is revoked");
+    }
+
+    @Test
     void acceptorRefusesTls12() throws IOException {
         startServer(credentials.loadTlsContext(config, "a"));
         try (SSLSocket socket = (SSLSocket) SSLSocketFactory.getDefault()
@@ -143,6 +153,15 @@ class TlsTransportTest {
                 List.of("a"),
                 Map.of());
         assertThatThrownBy(() -> callAsNodeB(null, "")).hasMessageContaining("the connection closed");
+    }
+
+    private void connectAsHttpClient() throws IOException {
+        try (SSLSocket socket = (SSLSocket) credentials
+                .createHttpClientContext()
+                .getSocketFactory()
+                .createSocket("localhost", config.getNode("a").port())) {
+            socket.startHandshake();
+        }
     }
 
     private TlsContext revokeAndExport(String revokedNode, String exportedNode) throws IOException {

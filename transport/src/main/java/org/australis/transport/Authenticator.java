@@ -141,6 +141,15 @@ public final class Authenticator {
         throw createInvalidTokenError();
     }
 
+    /** Throws UNAVAILABLE for an unknown hash, which leaves the verdict on the token to the node that the client calls. */
+    public Principal getPrincipalByHash(String tokenHash) {
+        Principal principal = tokens.principalsByHash().get(tokenHash);
+        if (principal == null || ownNodeRemoved) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the node does not relay for this token");
+        }
+        return principal;
+    }
+
     /** Sets a call that completes once {@link #setTokens} has been given the leader's version, and fails if there is no leader. */
     public void setSynchronizer(Supplier<CompletableFuture<?>> synchronizer) {
         this.synchronizer = synchronizer;

@@ -1,6 +1,7 @@
 package org.australis.core.io;
 
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Ordered, reliable connections that carry frames. A connection may go silent without closing. */
 public interface Transport {
@@ -54,6 +55,23 @@ public interface Transport {
         default void onVerificationFailure(String cause) {
             onClose(cause);
         }
+    }
+
+    /** A TLS connection inside the frames of another connection, its carrier. Closing it closes the carrier. */
+    interface NestedTlsConnection extends Connection {
+        /** Begins the TLS handshake. Only the dialer's {@code handler} gets {@link Handler#onConnect}. */
+        void start(Handler handler);
+
+        void receiveCarrierFrame(byte[] frame);
+    }
+
+    /**
+     * Returns a connection that a relay of {@code carrier} can neither read nor forge, or null in a cluster without TLS.
+     *
+     * @param nodeName on the dialer, the node whose certificate the peer must have; null on the acceptor
+     */
+    default @Nullable NestedTlsConnection createNestedTls(Connection carrier, @Nullable String nodeName) {
+        return null;
     }
 
     /** Starts one attempt to connect to a node of the cluster. Across a split, the attempt may never finish. */

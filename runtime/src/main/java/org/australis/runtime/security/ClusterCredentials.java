@@ -8,8 +8,10 @@ import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.australis.core.AustralisException;
@@ -122,14 +124,18 @@ public record ClusterCredentials(Path directory) {
         }
     }
 
-    /** Returns a context for an HTTP client that trusts only the cluster's authority. */
+    /** Returns a context for an HTTP client that trusts only the cluster's authority, and no revoked certificate. */
     public SSLContext createHttpClientContext() {
         try {
             KeyStore authorities = KeyStore.getInstance("PKCS12");
             authorities.load(null);
             authorities.setCertificateEntry("ca", readCertificate(getAuthorityCertificateFile()));
             TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-            trust.init(authorities);
+            PKIXBuilderParameters parameters = new PKIXBuilderParameters(authorities, null);
+            // The authority issues no CRL, which the built-in check would require.
+            parameters.setRevocationEnabled(false);
+            parameters.addCertPathChecker(Revocations.readFile(directory).createPathChecker());
+            trust.init(new CertPathTrustManagerParameters(parameters));
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(null, trust.getTrustManagers(), null);
             return context;

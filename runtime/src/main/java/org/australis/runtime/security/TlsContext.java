@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TlsContext {
     private static final String PROTOCOL = "TLSv1.3";
-    private static final String COMMON_NAME_PREFIX = "CN=";
 
     private final Revocations revocations;
     private final SslContext dialerContext;
@@ -72,9 +71,7 @@ public final class TlsContext {
         try {
             X509Certificate certificate =
                     (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-            String subject = certificate.getSubjectX500Principal().getName();
-            String name = subject.startsWith(COMMON_NAME_PREFIX) ? subject.substring(COMMON_NAME_PREFIX.length()) : "";
-            return revocations.isRevoked(name, certificate) ? "" : name;
+            return revocations.isRevoked(certificate) ? "" : Revocations.readNodeName(certificate);
         } catch (SSLPeerUnverifiedException _) {
             return "";
         }

@@ -275,6 +275,11 @@ final class Connector {
         @Override
         public void onVerificationFailure(String cause) {
             onClose(cause);
+            if (relayName != null) {
+                // The fault may be the relay's, so the other paths are still tried.
+                LOGGER.warn("Cannot verify the identity of node {} through {}: {}", nodeName, relayName, cause);
+                return;
+            }
             dialer.onRefusal(new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
                     "cannot verify the identity of node " + nodeName + ": " + cause));

@@ -25,6 +25,7 @@ final class Dialer {
     private final String nodeName;
     private final TrafficClass trafficClass;
     private final boolean leadsToSecondRelay;
+    private final boolean isTunnelOnly;
     private final Connector connector;
     private final Set<MultiplexedSession> sessions = new LinkedHashSet<>();
     private final Set<MultiplexedSession> standbyRelayUsers = new HashSet<>();
@@ -36,8 +37,17 @@ final class Dialer {
     private long lastUseTime;
     private long lastStallTime;
 
-    /** With {@code leadsToSecondRelay}, the sessions are tunnels, and the link may itself pass through a relay. */
-    Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass, boolean leadsToSecondRelay) {
+    /**
+     * With {@code leadsToSecondRelay}, the sessions are tunnels, and the link may itself pass through a relay. With
+     * {@code isTunnelOnly}, it connects as a {@link Handshake.PeerKind#TUNNEL_CLIENT}.
+     */
+    Dialer(
+            SessionMessenger messenger,
+            String nodeName,
+            TrafficClass trafficClass,
+            boolean leadsToSecondRelay,
+            boolean isTunnelOnly) {
+        this.isTunnelOnly = isTunnelOnly;
         this.leadsToSecondRelay = leadsToSecondRelay;
         this.messenger = messenger;
         this.nodeName = nodeName;
@@ -141,7 +151,7 @@ final class Dialer {
     Path addConnection(Transport.Connection connection, Path.Kind kind, boolean followsOutage) {
         Link current = link;
         long linkId = current == null ? messenger.getRandom().nextLong() : current.getId();
-        Handshake handshake = messenger.createHandshake(trafficClass, linkId, current != null);
+        Handshake handshake = messenger.createHandshake(trafficClass, linkId, current != null, isTunnelOnly, kind);
         connection.send(handshake.encode());
         if (current != null) {
             Path path = current.addPath(connection, kind);

@@ -5,7 +5,6 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.security.Principal;
-import org.australis.protocol.security.Role;
 import org.australis.transport.Authenticator;
 
 /**
@@ -26,8 +25,16 @@ record Handshake(
     enum PeerKind {
         CLIENT,
         NODE,
-        /** A node that a relay has authenticated. The certificate of the connection is the relay's. */
-        RELAYED_NODE
+        /** A node that connects through a tunnel. It authenticates as NODE does. */
+        RELAYED_NODE,
+        /** A node whose later frames carry the TLS connection of a tunnel. It vouches for nobody. */
+        RELAY,
+        /** A client that only opens tunnels. It presents the hash of its token, which every node has and which grants nothing else. */
+        TUNNEL_CLIENT;
+
+        boolean isClient() {
+            return this == CLIENT || this == TUNNEL_CLIENT;
+        }
     }
 
     /** Creates the handshake of a client. */
@@ -83,38 +90,35 @@ record Handshake(
 
     /** Checks the claim against the token or against {@code certifiedName}, the name in the connection's certificate. */
     Principal authenticate(Authenticator authenticator, ClusterConfig config, String certifiedName) {
-        if (peerKind == PeerKind.CLIENT) {
-            // The client retries after UNAVAILABLE, and then gets the leader's answer.
-            var _ = authenticator.resolveToken(token);
-            Principal principal = authenticator.authenticateClient(token);
+        if (peerKind.isClient()) {
+            Principal principal = authenticateClient(authenticator);
             if (config.hasNode(name)) {
                 throw principal.createForbiddenError("using the name of node " + name);
             }
             return principal;
         }
         boolean isAuthentic = authenticator.requiresCertificate()
-                ? config.hasNode(name)
-                        && config.hasNode(certifiedName)
-                        && (peerKind == PeerKind.RELAYED_NODE || certifiedName.equals(name))
+                ? config.hasNode(name) && certifiedName.equals(name)
                 : authenticator.isNodeToken(token);
         if (!isAuthentic) {
             throw new AustralisException(
                     AustralisException.Code.UNAUTHORIZED,
                     "the peer has no valid certificate or node token for node '" + name + "'");
         }
-        if (authenticator.isRemovedNode(name) || authenticator.isRemovedNode(certifiedName)) {
+        if (authenticator.isRemovedNode(name)) {
             throw new AustralisException(
-                    AustralisException.Code.UNAUTHORIZED,
-                    "node '" + name + "' or its relay has been removed from the cluster");
+                    AustralisException.Code.UNAUTHORIZED, "node '" + name + "' has been removed from the cluster");
         }
         return Principal.ofNode(name);
     }
 
-    /** Returns the handshake that a relay forwards for a peer that it knows as {@code peerName} and {@code principal}. */
-    Handshake createRelayed(String peerName, Principal principal) {
-        boolean isNode = principal.role() == Role.NODE;
-        return new Handshake(
-                peerName, token, trafficClass, isNode ? PeerKind.RELAYED_NODE : PeerKind.CLIENT, linkId, isResumption);
+    private Principal authenticateClient(Authenticator authenticator) {
+        if (peerKind == PeerKind.TUNNEL_CLIENT) {
+            return authenticator.getPrincipalByHash(token);
+        }
+        // The client retries after UNAVAILABLE, and then gets the leader's answer.
+        var _ = authenticator.resolveToken(token);
+        return authenticator.authenticateClient(token);
     }
 
     @Override

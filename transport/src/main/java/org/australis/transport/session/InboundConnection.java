@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An accepted connection. It becomes a path of a link when its handshake is valid. */
+/** An accepted connection. When its handshake is valid, it becomes a path of a link, or the carrier of a tunnel's connection. */
 final class InboundConnection implements Transport.Handler {
     private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
 
@@ -17,6 +17,8 @@ final class InboundConnection implements Transport.Handler {
 
     private final Scheduler.Timer handshakeTimer;
     private @Nullable Path path;
+    private Transport.@Nullable NestedTlsConnection nestedConnection;
+    private @Nullable InboundConnection nestedHandler;
     private boolean refused;
 
     InboundConnection(SessionMessenger messenger, Transport.Connection connection) {
@@ -34,6 +36,8 @@ final class InboundConnection implements Transport.Handler {
     public void onFrame(byte[] frame) {
         if (path != null) {
             path.link.receiveFrame(path, frame);
+        } else if (nestedConnection != null) {
+            nestedConnection.receiveCarrierFrame(frame);
         } else if (!refused) {
             authenticate(frame);
         }
@@ -44,7 +48,23 @@ final class InboundConnection implements Transport.Handler {
         handshakeTimer.cancel();
         if (path != null) {
             path.link.closePath(path, cause);
+        } else if (nestedConnection != null && nestedHandler != null) {
+            nestedConnection.close();
+            nestedHandler.onClose(cause);
         }
+    }
+
+    private void acceptNestedConnection() {
+        Transport.NestedTlsConnection nested = connection instanceof Transport.NestedTlsConnection
+                ? null
+                : messenger.getTransport().createNestedTls(connection, null);
+        if (nested == null) {
+            throw AustralisException.corrupt("the handshake of a relay needs a direct TLS connection");
+        }
+        handshakeTimer.cancel();
+        nestedConnection = nested;
+        nestedHandler = new InboundConnection(messenger, nested);
+        nested.start(nestedHandler);
     }
 
     /** Returns null if the handshake resumes a link that does not exist. */
@@ -63,9 +83,13 @@ final class InboundConnection implements Transport.Handler {
         boolean isDialerRemoved = false;
         try {
             Handshake handshake = Handshake.decode(frame);
-            isDialerRemoved = handshake.peerKind() != Handshake.PeerKind.CLIENT
+            isDialerRemoved = !handshake.peerKind().isClient()
                     && messenger.getAuthenticator().isRemovedNode(handshake.name());
             Principal principal = messenger.authenticatePeer(handshake, connection);
+            if (handshake.peerKind() == Handshake.PeerKind.RELAY) {
+                acceptNestedConnection();
+                return;
+            }
             path = attachToLink(handshake, principal);
             if (path == null) {
                 refused = true;

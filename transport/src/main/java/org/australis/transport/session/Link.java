@@ -34,6 +34,7 @@ final class Link {
 
     private final SessionMessenger messenger;
     private final long id;
+    private final boolean isTunnelOnly;
     private final String peerName;
     private final Principal principal;
     private final @Nullable Dialer dialer;
@@ -73,6 +74,7 @@ final class Link {
         this.principal = principal;
         this.dialer = dialer;
         id = handshake.linkId();
+        isTunnelOnly = handshake.peerKind() == Handshake.PeerKind.TUNNEL_CLIENT;
         trafficClass = handshake.trafficClass();
         partialMessageBytes = messenger.getClientMessageBudget().reserveBytes(0);
         timeouts = messenger.getTimeouts();
@@ -93,6 +95,7 @@ final class Link {
     boolean isResumedBy(Handshake handshake, Principal dialerPrincipal) {
         return dialer == null
                 && id == handshake.linkId()
+                && isTunnelOnly == (handshake.peerKind() == Handshake.PeerKind.TUNNEL_CLIENT)
                 && trafficClass == handshake.trafficClass()
                 && principal.equals(dialerPrincipal);
     }
@@ -503,7 +506,7 @@ final class Link {
     }
 
     private void acceptSession(long sessionId, Service service) {
-        if (!principal.role().hasPermission(service.getPermission())) {
+        if (!principal.role().hasPermission(service.getPermission()) || (isTunnelOnly && service != Service.RELAY)) {
             refusePeer(principal.createForbiddenError("service " + service));
             return;
         }

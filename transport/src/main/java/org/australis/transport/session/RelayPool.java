@@ -107,6 +107,6 @@ final class RelayPool {
                 Comparator.<String, Boolean>comparing(name -> !messenger.isDirectlyReachable(name))
                         .thenComparing(name -> !messenger.hasLiveDialer(name))
                         .thenComparing(failedName::equals));
-        return new Relay(messenger.connect(relayName, Service.RELAY, TrafficClass.LIVE, (_, _) -> {}), now);
+        return new Relay(messenger.connectRelay(relayName, TrafficClass.LIVE, false, (_, _) -> {}), now);
     }
 }

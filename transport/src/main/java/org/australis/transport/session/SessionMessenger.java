@@ -16,6 +16,7 @@ import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
 import org.australis.transport.Authenticator;
 import org.australis.transport.MemoryBudget;
@@ -24,7 +25,16 @@ import org.jspecify.annotations.Nullable;
 /** The session layer of one endpoint: its dialers and links, and the timer and flush task that they share. */
 public final class SessionMessenger implements Messenger {
 
-    private record DialerKey(String nodeName, TrafficClass trafficClass, int stripeIndex, boolean leadsToSecondRelay) {}
+    private record DialerKey(
+            String nodeName,
+            TrafficClass trafficClass,
+            int stripeIndex,
+            boolean leadsToSecondRelay,
+            boolean isTunnelOnly) {
+        DialerKey(String nodeName, TrafficClass trafficClass, int stripeIndex) {
+            this(nodeName, trafficClass, stripeIndex, false, false);
+        }
+    }
 
     private final String name;
     private final String region;
@@ -81,17 +91,17 @@ public final class SessionMessenger implements Messenger {
         peerKind = Handshake.PeerKind.NODE;
         authenticator.addRevocationListener(this::closeRevokedLinks);
         environment.transport().listen(this::acceptConnection);
-        listen(Service.RELAY, session -> new TunnelForwarder(environment.transport(), config));
+        listen(Service.RELAY, session -> new TunnelForwarder(name, environment.transport(), config));
     }
 
     @Override
     public Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, trafficClass, 0, false)).addSession(service, handler);
+        return getDialer(new DialerKey(nodeName, trafficClass, 0)).addSession(service, handler);
     }
 
     @Override
     public Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, stripeIndex, false))
+        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, stripeIndex))
                 .addSession(service, handler);
     }
 
@@ -125,7 +135,9 @@ public final class SessionMessenger implements Messenger {
     /** Opens the session of a tunnel. With {@code mayBeSecondRelay}, it may reach {@code relayName} through another relay. */
     Session connectRelay(
             String relayName, TrafficClass trafficClass, boolean mayBeSecondRelay, SessionHandler handler) {
-        return getDialer(new DialerKey(relayName, trafficClass, 0, mayBeSecondRelay))
+        // A client's other links carry its token. Without TLS, so does the tunnel.
+        boolean isTunnelOnly = peerKind == Handshake.PeerKind.CLIENT && config.usesTls();
+        return getDialer(new DialerKey(relayName, trafficClass, 0, mayBeSecondRelay, isTunnelOnly))
                 .addSession(Service.RELAY, handler);
     }
 
@@ -162,6 +174,10 @@ public final class SessionMessenger implements Messenger {
         return environment.capacities().creditBytes();
     }
 
+    Transport getTransport() {
+        return environment.transport();
+    }
+
     Clock getClock() {
         return environment.clock();
     }
@@ -191,7 +207,7 @@ public final class SessionMessenger implements Messenger {
     }
 
     boolean hasLiveDialer(String nodeName) {
-        return dialers.containsKey(new DialerKey(nodeName, TrafficClass.LIVE, 0, false));
+        return dialers.containsKey(new DialerKey(nodeName, TrafficClass.LIVE, 0));
     }
 
     @Nullable
@@ -211,8 +227,25 @@ public final class SessionMessenger implements Messenger {
                         .orElse(null);
     }
 
-    Handshake createHandshake(TrafficClass trafficClass, long linkId, boolean isResumption) {
-        return new Handshake(name, token, trafficClass, peerKind, linkId, isResumption);
+    Handshake createHandshake(
+            TrafficClass trafficClass, long linkId, boolean isResumption, boolean isTunnelOnly, Path.Kind pathKind) {
+        if (isTunnelOnly) {
+            return new Handshake(
+                    name,
+                    BearerToken.parse(token).hash(),
+                    trafficClass,
+                    Handshake.PeerKind.TUNNEL_CLIENT,
+                    linkId,
+                    isResumption);
+        }
+        boolean isRelayedNode = peerKind == Handshake.PeerKind.NODE && pathKind != Path.Kind.DIRECT;
+        return new Handshake(
+                name,
+                token,
+                trafficClass,
+                isRelayedNode ? Handshake.PeerKind.RELAYED_NODE : peerKind,
+                linkId,
+                isResumption);
     }
 
     Principal authenticatePeer(Handshake handshake, Transport.Connection connection) {
@@ -271,7 +304,9 @@ public final class SessionMessenger implements Messenger {
     private Dialer getDialer(DialerKey key) {
         scheduleTick();
         return dialers.computeIfAbsent(
-                key, _ -> new Dialer(this, key.nodeName(), key.trafficClass(), key.leadsToSecondRelay()));
+                key,
+                _ -> new Dialer(
+                        this, key.nodeName(), key.trafficClass(), key.leadsToSecondRelay(), key.isTunnelOnly()));
     }
 
     boolean isDirectlyReachable(String nodeName) {

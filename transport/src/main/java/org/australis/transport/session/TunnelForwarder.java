@@ -1,23 +1,28 @@
 package org.australis.transport.session;
 
+import java.util.Objects;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Transport;
 import org.australis.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relay's end of a {@link Tunnel}. The target sees the relay's certificate, so the relay overwrites the
- * identity in the handshake with the one that it has authenticated. It copies all other frames without reading them, so
- * heartbeats and credit are end to end, and that credit also bounds what the relay buffers.
+ * The relay's end of a {@link Tunnel}. It copies frames without reading them, so authentication, heartbeats and credit are end to
+ * end, and that credit also bounds what the relay buffers.
  */
 final class TunnelForwarder implements SessionHandler {
+    /** A TLS ClientHello fits. */
+    private static final int MAX_EARLY_FRAME_BYTES = 8 << 10;
+
+    private final String name;
     private final Transport transport;
     private final ClusterConfig config;
     private Transport.@Nullable Connection target;
     private boolean connected;
-    private boolean handshakeForwarded;
+    private byte @Nullable [] earlyFrame;
 
-    TunnelForwarder(Transport transport, ClusterConfig config) {
+    TunnelForwarder(String name, Transport transport, ClusterConfig config) {
+        this.name = name;
         this.transport = transport;
         this.config = config;
     }
@@ -27,14 +32,9 @@ final class TunnelForwarder implements SessionHandler {
         if (target == null) {
             target = transport.connect(config.getNode(message.readString()).name(), new TargetHandler(session));
         } else if (connected && message.remaining() <= Transport.MAX_FRAME_BYTES) {
-            byte[] frame = message.readRaw(message.remaining());
-            if (!handshakeForwarded) {
-                frame = Handshake.decode(frame)
-                        .createRelayed(session.getPeerName(), session.getPrincipal())
-                        .encode();
-                handshakeForwarded = true;
-            }
-            target.send(frame);
+            target.send(message.readRaw(message.remaining()));
+        } else if (!connected && earlyFrame == null && message.remaining() <= MAX_EARLY_FRAME_BYTES) {
+            earlyFrame = message.readRaw(message.remaining());
         } else {
             throw message.createError("a tunnelled frame is too large or precedes the connection");
         }
@@ -57,6 +57,14 @@ final class TunnelForwarder implements SessionHandler {
         @Override
         public void onConnect() {
             connected = true;
+            Transport.Connection connection = Objects.requireNonNull(target);
+            if (config.usesTls()) {
+                connection.send(new Handshake(name, "", TrafficClass.CONTROL, Handshake.PeerKind.RELAY).encode());
+            }
+            if (earlyFrame != null) {
+                connection.send(earlyFrame);
+                earlyFrame = null;
+            }
             session.send(writer -> {});
         }
 

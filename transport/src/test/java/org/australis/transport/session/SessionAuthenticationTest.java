@@ -40,13 +40,42 @@ class SessionAuthenticationTest {
 
     @ParameterizedTest
     @EnumSource(Handshake.PeerKind.class)
-    void clientStaysAClientThroughARelay(Handshake.PeerKind claimedKind) {
+    void clientIsNoNodeThroughARelay(Handshake.PeerKind claimedKind) {
+        assertThat(openFeedThroughRelay(new Handshake("a", TestNetwork.TOKEN, TrafficClass.LIVE, claimedKind)))
+                .isEmpty();
+    }
+
+    @Test
+    void clientHasTheRoleOfItsTokenThroughARelay() {
+        assertThat(openFeedThroughRelay(new Handshake("client", TestNetwork.TOKEN, TrafficClass.LIVE)))
+                .map(session -> session.getPrincipal().role())
+                .containsExactly(Role.ADMIN);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Handshake.PeerKind.class)
+    void hashOfATokenOpensNoFeed(Handshake.PeerKind claimedKind) {
+        String hash = BearerToken.hashSecret(TestNetwork.TOKEN);
+        assertThat(openFeedThroughRelay(new Handshake("client", hash, TrafficClass.LIVE, claimedKind)))
+                .isEmpty();
+    }
+
+    /** Returns the sessions that node d accepts, whose node token is not the admin token. */
+    private List<Session> openFeedThroughRelay(Handshake handshake) {
         network.startNode("c");
+        Endpoint node = Endpoints.createNode(
+                "d",
+                target.config(),
+                world.addProcess("d", "region-d").start(),
+                "node token",
+                BearerToken.hashSecret(TestNetwork.TOKEN));
+        node.authenticator().setTokens(0, List.of(node.authenticator().getInitialAdmin()));
+        RecordingHandler events = RecordingHandler.listen(node);
         tunnel = new Tunnel(
-                (SessionMessenger) client.messenger(), "c", false, "b", TrafficClass.LIVE, new Transport.Handler() {
+                (SessionMessenger) client.messenger(), "c", false, "d", TrafficClass.LIVE, new Transport.Handler() {
                     @Override
                     public void onConnect() {
-                        tunnel.send(new Handshake("a", TestNetwork.TOKEN, TrafficClass.LIVE, claimedKind).encode());
+                        tunnel.send(handshake.encode());
                         WireWriter frame = new WireWriter();
                         frame.writeRaw(new byte[FrameWriter.HEADER_BYTES], 0, FrameWriter.HEADER_BYTES);
                         frame.writeVarLong(RecordType.OPEN.createTag(0));
@@ -60,10 +89,8 @@ class SessionAuthenticationTest {
                     @Override
                     public void onClose(String cause) {}
                 });
-        world.runUntil(() -> !targetEvents.acceptedSessions.isEmpty(), Timestamps.SECOND);
-        Session session = targetEvents.acceptedSessions.getFirst();
-        assertThat(session.getPeerName()).isEqualTo("client");
-        assertThat(session.getPrincipal().role()).isEqualTo(Role.ADMIN);
+        world.runFor(Timestamps.SECOND);
+        return events.acceptedSessions;
     }
 
     @ParameterizedTest
@@ -72,10 +99,12 @@ class SessionAuthenticationTest {
         "NODE, a, c",
         "NODE, removed, removed",
         "RELAYED_NODE, a, ''",
+        "RELAYED_NODE, a, c",
+        "RELAY, a, c",
         "RELAYED_NODE, a, removed",
         "RELAYED_NODE, removed, c"
     })
-    void nodeClaimNeedsItsOwnCertificateOrThatOfARelay(Handshake.PeerKind kind, String name, String certifiedName) {
+    void nodeClaimNeedsItsOwnCertificate(Handshake.PeerKind kind, String name, String certifiedName) {
         Handshake handshake = new Handshake(name, "", TrafficClass.LIVE, kind);
         assertThatThrownBy(() -> handshake.authenticate(new Authenticator("", "hash"), target.config(), certifiedName))
                 .hasMessageContaining("no valid certificate");
@@ -95,7 +124,7 @@ class SessionAuthenticationTest {
 
         Authenticator authenticator = new Authenticator("", "hash");
         authenticator.setRemovedNodes(Set.of("a"));
-        Handshake relayed = new Handshake("c", "", TrafficClass.LIVE, Handshake.PeerKind.RELAYED_NODE);
+        Handshake relayed = new Handshake("a", "", TrafficClass.LIVE, Handshake.PeerKind.RELAY);
         assertThatThrownBy(() -> relayed.authenticate(authenticator, target.config(), "a"))
                 .hasMessageContaining("has been removed");
     }
