@@ -84,9 +84,11 @@ final class BackupEpisode {
                 .anyMatch(member -> member.getPrimary() != null);
     }
 
+    /** Skips a disk with flipped bits, whose chunks may not be readable before the scrub has found them. */
     private void compareMembers(PartitionEntry partition) {
         Map<Long, LogEntry> entriesByIndex = new HashMap<>();
         partition.members().stream()
+                .filter(node -> !world.getProcess(node).getDisk().isCorrupted())
                 .flatMap(node -> findMember(node, partition))
                 .map(Member::getStore)
                 .forEach(store -> {
