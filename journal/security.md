@@ -19,6 +19,8 @@ The rejected options were reasoned about, not built.
 | Authorization | A permission on each service, RPC method and route, nodes-only by default | Checks in handlers: a forgotten check would allow. |
 | TLS switch | The scheme of the URLs | A separate key, which could contradict them. |
 
+The choice for relays was later [reversed](tls-through-relays.md).
+
 A cut-off node keeps accepting a revoked token. Refusing all tokens without a catalog majority would break the promise
 that a cut-off region keeps alerting.
 
