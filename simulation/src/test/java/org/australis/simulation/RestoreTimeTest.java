@@ -35,7 +35,16 @@ class RestoreTimeTest {
     }
 
     @Test
-    void votersThatAreRestoredInTurnLoseNoPartition() {
+    void abandoningTheHolesOfAStreamEndsItsRestoreTime() {
+        restoreNodesAfter(() -> script.commitSegment(1, 0, 1), nodes);
+        assertThat(getStatus("1").restoreTime()).isNotEqualTo(Timestamps.BEGINNING);
+
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings ABANDON HOLES");
+
+        assertThat(getStatus("1").restoreTime()).isEqualTo(Timestamps.BEGINNING);
+    }
+
+    @Test void votersThatAreRestoredInTurnLoseNoPartition() {
         for (String voter : script.cluster.getConfig().catalogVoters()) {
             String table = "t" + script.listNodeNames().indexOf(voter);
             restoreNodesAfter(

@@ -1,5 +1,9 @@
 package org.australis.simulation.lifecycle;
 
+import java.util.function.Consumer;
+import org.australis.catalog.metadata.PlanCheckEntry;
+import org.australis.sql.QueryPlanner;
+import org.australis.catalog.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class QueryDriver {
     private static final int MAX_REPLACEMENT_COUNT = 6;
     private static final long RETENTION_NANOS = 20 * Timestamps.SECOND;
-    private static final long RESUBSCRIBE_DELAY_NANOS = 4 * Timestamps.SECOND;
+    private static final String PLAN_PROBLEM = "its plan is outdated";
+private static final long RESUBSCRIBE_DELAY_NANOS = 4 * Timestamps.SECOND;
 
     private final RunContext context;
     private final String name;
     private final DeliveredRecord record;
     private final List<Endpoint> endpoints;
+private final List<StreamDriver> streams;
     private final NavigableMap<Integer, QueryVersion> versionsByNumber = new TreeMap<>();
     private final List<RecordSubscriber> subscribers = new ArrayList<>();
     private long start = Timestamps.END;
@@ -42,9 +48,12 @@ final class QueryDriver {
     private boolean mayFail;
     private boolean mayExpire;
     private boolean isPurged;
+private boolean reusesName;
+private Runnable purgeListener = () -> {};
 
     /** Each of the {@code endpoints} runs one subscriber from the beginning. */
-    QueryDriver(RunContext context, String name, List<Endpoint> endpoints) {
+    QueryDriver(RunContext context, String name, List<Endpoint> endpoints, List<StreamDriver> streams) {
+this.streams = streams;
         this.context = context;
         this.name = name;
         this.endpoints = endpoints;
@@ -89,9 +98,12 @@ final class QueryDriver {
     /** Sends one statement, with the previous shape if {@code shape} is null. Only UNAVAILABLE leaves its outcome open. */
     void replaceQuery(@Nullable QueryShape shape) {
         // After PURGE, the statement would create another query.
-        if (!isCreated || isPurged || replacementCount == MAX_REPLACEMENT_COUNT) {
-            return;
+        if (isCreated && !isPurged && replacementCount < MAX_REPLACEMENT_COUNT) {
+            sendReplacement(shape, context.random().nextInt(12) == 0 ? ", boundary = 'beginning'" : "", _ -> {});
         }
+    }
+
+    private void sendReplacement(@Nullable QueryShape shape, String extraOptions, Consumer<AustralisException> refusalListener) {
 
         int number = ++replacementCount;
         QueryVersion version = new QueryVersion(
@@ -103,8 +115,7 @@ final class QueryDriver {
         versionsByNumber.put(number, version);
         context.statements()
                 .sendStatement(
-                        "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version)
-                                + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
+                        "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version) + extraOptions + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
                                 + ") AS " + version.formatSelect(),
                         message -> versionsByNumber.put(
                                 number,
@@ -112,6 +123,7 @@ final class QueryDriver {
                         error -> {
                             if (error.code() == AustralisException.Code.CONFLICT) {
                                 versionsByNumber.remove(number);
+refusalListener.accept(error);
                             } else if (error.code() != AustralisException.Code.UNAVAILABLE) {
                                 context.world().fail(error);
                             }
@@ -124,11 +136,50 @@ final class QueryDriver {
                     .sendStatement(
                             "ALTER QUERY " + name + " RESUME",
                             _ -> {},
-                            _ -> context.world().schedule(context.drawDurationNanos(), this::resumeQuery));
+                            error -> {
+                if (String.valueOf(error.getMessage()).contains(PLAN_PROBLEM) && !isDropped()) {
+                    replaceOutdatedPlan();
+                }
+                context.world().schedule(context.drawDurationNanos(), this::resumeQuery);
+            });
         }
     }
 
-    void dropQuery(List<StreamDriver> streams) {
+    /** Drops the query instead if the input of its open windows has expired. */
+    private void replaceOutdatedPlan() {
+        sendReplacement(null, "", error -> {
+            if (String.valueOf(error.getMessage()).contains("accept the gap") && !isDropped()) {
+                dropQuery();
+            }
+        });
+    }
+
+    /** Stores the result of an upgrade that cannot replace the plan. The query then fails, and {@link #resumeQuery} replaces it. */
+    void markPlanOutdated() {
+        CatalogSnapshot snapshot = context.cluster().getCatalog();
+        QueryEntry query = snapshot.find(QueryEntry.KIND, name);
+        String node = context.drawElement(context.cluster().getConfig().nodes()).name();
+        if (query != null && isCreated && !isDropped() && context.world().getProcess(node).isRunning()) {
+            context.logEvent("outdated plan of " + name);
+            Transaction transaction = Transaction.create();
+            transaction.requireUnchanged(snapshot, QueryEntry.KIND, name);
+            transaction.put(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query), new PlanCheckEntry(QueryPlanner.VERSION, PLAN_PROBLEM, false, false, false));
+            Futures.addCallbacks(context.cluster().getNode(node).getCatalog().submit(transaction), _ -> {}, _ -> {});
+        }
+    }
+
+    /** {@code listener} gets a driver for the same name, once a purge of this query has succeeded. */
+    void setSuccessorListener(Consumer<QueryDriver> listener) {
+        purgeListener = () -> {
+            subscribers.forEach(subscriber -> subscriber.getSubscription().close());
+            subscribers.clear();
+            QueryDriver successor = new QueryDriver(context, name, endpoints, streams);
+            successor.reusesName = true;
+            listener.accept(successor);
+        };
+    }
+
+    void dropQuery() {
         if (!isCreated || isPurged) {
             return;
         }
@@ -138,15 +189,18 @@ final class QueryDriver {
                         .anyMatch(version -> version.shape().matches(stream)))
                 .mapToLong(StreamDriver::findAcknowledgedFrontier)
                 .reduce(inputFrontierAtDrop, Math::min);
+        if (isDropped()) {
+            // The repetition of an earlier DROP could affect a successor.
+            purgeListener = () -> {};
+        }
         dropRequestTime = Math.min(dropRequestTime, context.world().getTime());
-        isPurged = context.random().nextInt(5) == 0
+        isPurged = context.random().nextInt(3) == 0
                 && versionsByNumber.values().stream().allMatch(QueryVersion::isConfirmed);
         repeatAfterConflict("DROP QUERY IF EXISTS " + name + (isPurged ? " PURGE" : ""));
     }
 
     /** Starts a subscriber at the beginning, or at the frontier of another. */
-    void addSubscriber() {
-        if (isCreated) {
+    void addSubscriber() { if (isCreated && !isPurged) {
             subscribe(
                     context.drawElement(endpoints),
                     subscribers.isEmpty() || context.random().nextBoolean()
@@ -171,7 +225,7 @@ final class QueryDriver {
     }
 
     /** Reads the finished record again, and checks all that was delivered. */
-    void checkRecord(List<StreamDriver> streams) {
+    void checkRecord() {
         if (!isPurged) {
             long deliveredEnd = record.getEnd();
             subscribers.clear();
@@ -199,8 +253,7 @@ final class QueryDriver {
     private void repeatAfterConflict(String sql) {
         context.statements().runStatement(() -> sql, message -> {
             if (message.isEmpty()) {
-                repeatAfterConflict(sql);
-            }
+                repeatAfterConflict(sql); } else if (sql.endsWith("PURGE")) { purgeListener.run(); }
         });
     }
 
@@ -286,7 +339,7 @@ final class QueryDriver {
                 .anyMatch(scan -> TrimLimitEntry.findLimit(catalog, scan.table()) > inputFrom);
     }
 
-    /** Only a drop, the memory quota, the retention of the record and the loss of all replicas may end a subscription. */
+    /** Only a drop, the memory quota, an outdated plan, the retention of the record and the loss of all replicas may end a subscription. */
     private void handleFailure(Endpoint endpoint, RecordSubscriber subscriber) {
         String failure = subscriber.getFailure();
         if (!failure.equals(lastFailure)) {
@@ -298,6 +351,12 @@ final class QueryDriver {
         } else if (isExpired(subscriber)) {
             scheduleResubscription(endpoint, subscriber, Timestamps.BEGINNING);
         } else if (mayFail && failure.contains("memory")) {
+            scheduleResubscription(endpoint, subscriber, subscriber.getFrontier());
+        } else if (failure.contains(PLAN_PROBLEM)) {
+            resumeQuery();
+            scheduleResubscription(endpoint, subscriber, subscriber.getFrontier());
+        } else if (reusesName && subscriber.getStart() == Timestamps.END && failure.matches(".*(was dropped|another query).*")) {
+            // A stale node has described the purged query, whose replicas have delivered nothing.
             scheduleResubscription(endpoint, subscriber, subscriber.getFrontier());
         } else if (hasUnavoidableGap(subscriber)) {
             scheduleResubscription(endpoint, subscriber, subscriber.findGapEnd());
@@ -314,7 +373,7 @@ final class QueryDriver {
     private void scheduleResubscription(Endpoint endpoint, RecordSubscriber subscriber, long from) {
         context.world().schedule(RESUBSCRIBE_DELAY_NANOS, () -> {
             subscribers.remove(subscriber);
-            if (from != Timestamps.END) {
+            if (from != Timestamps.END && !isPurged) {
                 subscribe(endpoint, from);
             }
         });

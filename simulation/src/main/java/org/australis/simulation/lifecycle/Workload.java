@@ -42,7 +42,8 @@ final class Workload {
         REPLACE_QUERY,
         REPLACE_QUERY_OPTIONS,
         RESUME_QUERY,
-        DROP_QUERY,
+MARK_PLAN_OUTDATED,
+DROP_QUERY,
         DROP_QUERY_IN_OUTAGE,
         ADD_SUBSCRIBER,
         PAUSE_SUBSCRIBER
@@ -117,12 +118,12 @@ final class Workload {
         streams.forEach(stream ->
                 context.waitUntil(stream::isFinished, () -> "a segment of " + stream + " or its CLOSE has no outcome"));
         queries.forEach(query -> query.waitForSubscribers(Timestamps.END));
-        queries.forEach(query -> query.checkRecord(streams));
+        queries.forEach(QueryDriver::checkRecord);
         retentionsByTable.forEach(this::auditTable);
     }
 
     private void auditTable(String table, long retentionNanos) {
-        QueryDriver audit = new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1));
+        QueryDriver audit = new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1), streams);
         QueryShape.Selection all = new QueryShape.Selection(
                 table, IntStream.rangeClosed(1, STREAMS_PER_TABLE).boxed().toList());
         audit.createQuery(new QueryShape(QueryShape.Kind.FILTER, all, all), "earliest");
@@ -136,7 +137,7 @@ final class Workload {
                             + ", within its retention");
         }
         audit.waitForSubscribers(Timestamps.END);
-        audit.checkRecord(streams);
+        audit.checkRecord();
     }
 
     private TableDefinition createTable(String table) {
@@ -208,8 +209,9 @@ final class Workload {
             case CREATE_QUERY -> createQuery();
             case REPLACE_QUERY -> query.replaceQuery(drawShape());
             case REPLACE_QUERY_OPTIONS -> query.replaceQuery(null);
-            case RESUME_QUERY -> query.resumeQuery();
-            case DROP_QUERY -> query.dropQuery(streams);
+            case MARK_PLAN_OUTDATED -> query.markPlanOutdated();
+case RESUME_QUERY -> query.resumeQuery();
+            case DROP_QUERY -> query.dropQuery();
             case DROP_QUERY_IN_OUTAGE -> dropQueryInOutage(stream, query);
             case ADD_SUBSCRIBER -> query.addSubscriber();
             case PAUSE_SUBSCRIBER -> query.pauseSubscriber();
@@ -221,16 +223,20 @@ final class Workload {
         if (query.isCreated() && !query.isDropped()) {
             stream.suspendSourceUntil(query::haveSubscriptionsEnded);
             context.world().schedule(2 * Timestamps.SECOND, () -> query.replaceQuery(null));
-            context.world().schedule(4 * Timestamps.SECOND, () -> query.dropQuery(streams));
+            context.world().schedule(4 * Timestamps.SECOND, query::dropQuery);
         }
     }
 
     private void createQuery() {
         if (queries.size() < MAX_QUERY_COUNT) {
-            QueryDriver query = new QueryDriver(context, "query_" + queries.size(), subscriberEndpoints);
-            queries.add(query);
-            query.createQuery(drawShape(), random.nextBoolean() ? "earliest" : "latest");
+            createQuery(new QueryDriver(context, "query_" + queries.size(), subscriberEndpoints, streams));
         }
+    }
+
+    private void createQuery(QueryDriver query) {
+        queries.add(query);
+        query.setSuccessorListener(this::createQuery);
+        query.createQuery(drawShape(), random.nextBoolean() ? "earliest" : "latest");
     }
 
     private QueryShape drawShape() {
