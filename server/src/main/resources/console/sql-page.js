@@ -24,7 +24,7 @@ export function createSqlEditor() {
     button.disabled = true;
     output.replaceChildren("Running…");
     try {
-      const { version } = await (await sendRequest("v1/catalog")).json();
+      const { version } = await (await sendRequest("v1/catalog", {})).json();
       const response = await sendRequest(`v1/sql?catalog_version=${version}`, { method: "POST", body: editor.value });
       output.replaceChildren(...(await response.json()).results.map(createResult));
     } catch (error) {

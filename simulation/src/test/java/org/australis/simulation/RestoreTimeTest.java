@@ -44,7 +44,8 @@ class RestoreTimeTest {
         assertThat(getStatus("1").restoreTime()).isEqualTo(Timestamps.BEGINNING);
     }
 
-    @Test void votersThatAreRestoredInTurnLoseNoPartition() {
+    @Test
+    void votersThatAreRestoredInTurnLoseNoPartition() {
         for (String voter : script.cluster.getConfig().catalogVoters()) {
             String table = "t" + script.listNodeNames().indexOf(voter);
             restoreNodesAfter(

@@ -1,14 +1,13 @@
 package org.australis.simulation.lifecycle;
 
-import java.util.function.Consumer;
-import org.australis.catalog.metadata.PlanCheckEntry;
-import org.australis.sql.QueryPlanner;
-import org.australis.catalog.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.client.subscriber.QuerySubscription;
@@ -20,6 +19,7 @@ import org.australis.core.value.Durations;
 import org.australis.simulation.invariant.Violation;
 import org.australis.simulation.invariant.ViolationError;
 import org.australis.simulation.membership.QueryShape;
+import org.australis.sql.QueryPlanner;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +28,13 @@ final class QueryDriver {
     private static final int MAX_REPLACEMENT_COUNT = 6;
     private static final long RETENTION_NANOS = 20 * Timestamps.SECOND;
     private static final String PLAN_PROBLEM = "its plan is outdated";
-private static final long RESUBSCRIBE_DELAY_NANOS = 4 * Timestamps.SECOND;
+    private static final long RESUBSCRIBE_DELAY_NANOS = 4 * Timestamps.SECOND;
 
     private final RunContext context;
     private final String name;
     private final DeliveredRecord record;
     private final List<Endpoint> endpoints;
-private final List<StreamDriver> streams;
+    private final List<StreamDriver> streams;
     private final NavigableMap<Integer, QueryVersion> versionsByNumber = new TreeMap<>();
     private final List<RecordSubscriber> subscribers = new ArrayList<>();
     private long start = Timestamps.END;
@@ -48,12 +48,12 @@ private final List<StreamDriver> streams;
     private boolean mayFail;
     private boolean mayExpire;
     private boolean isPurged;
-private boolean reusesName;
-private Runnable purgeListener = () -> {};
+    private boolean reusesName;
+    private Runnable purgeListener = () -> {};
 
     /** Each of the {@code endpoints} runs one subscriber from the beginning. */
     QueryDriver(RunContext context, String name, List<Endpoint> endpoints, List<StreamDriver> streams) {
-this.streams = streams;
+        this.streams = streams;
         this.context = context;
         this.name = name;
         this.endpoints = endpoints;
@@ -103,7 +103,8 @@ this.streams = streams;
         }
     }
 
-    private void sendReplacement(@Nullable QueryShape shape, String extraOptions, Consumer<AustralisException> refusalListener) {
+    private void sendReplacement(
+            @Nullable QueryShape shape, String extraOptions, Consumer<AustralisException> refusalListener) {
 
         int number = ++replacementCount;
         QueryVersion version = new QueryVersion(
@@ -115,7 +116,8 @@ this.streams = streams;
         versionsByNumber.put(number, version);
         context.statements()
                 .sendStatement(
-                        "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version) + extraOptions + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
+                        "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version) + extraOptions
+                                + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
                                 + ") AS " + version.formatSelect(),
                         message -> versionsByNumber.put(
                                 number,
@@ -123,7 +125,7 @@ this.streams = streams;
                         error -> {
                             if (error.code() == AustralisException.Code.CONFLICT) {
                                 versionsByNumber.remove(number);
-refusalListener.accept(error);
+                                refusalListener.accept(error);
                             } else if (error.code() != AustralisException.Code.UNAVAILABLE) {
                                 context.world().fail(error);
                             }
@@ -132,11 +134,7 @@ refusalListener.accept(error);
 
     void resumeQuery() {
         if (isCreated && !isPurged) {
-            context.statements()
-                    .sendStatement(
-                            "ALTER QUERY " + name + " RESUME",
-                            _ -> {},
-                            error -> {
+            context.statements().sendStatement("ALTER QUERY " + name + " RESUME", _ -> {}, error -> {
                 if (String.valueOf(error.getMessage()).contains(PLAN_PROBLEM) && !isDropped()) {
                     replaceOutdatedPlan();
                 }
@@ -159,11 +157,17 @@ refusalListener.accept(error);
         CatalogSnapshot snapshot = context.cluster().getCatalog();
         QueryEntry query = snapshot.find(QueryEntry.KIND, name);
         String node = context.drawElement(context.cluster().getConfig().nodes()).name();
-        if (query != null && isCreated && !isDropped() && context.world().getProcess(node).isRunning()) {
+        if (query != null
+                && isCreated
+                && !isDropped()
+                && context.world().getProcess(node).isRunning()) {
             context.logEvent("outdated plan of " + name);
             Transaction transaction = Transaction.create();
             transaction.requireUnchanged(snapshot, QueryEntry.KIND, name);
-            transaction.put(PlanCheckEntry.KIND, PlanCheckEntry.formatName(query), new PlanCheckEntry(QueryPlanner.VERSION, PLAN_PROBLEM, false, false, false));
+            transaction.put(
+                    PlanCheckEntry.KIND,
+                    PlanCheckEntry.formatName(query),
+                    new PlanCheckEntry(QueryPlanner.VERSION, PLAN_PROBLEM, false, false, false));
             Futures.addCallbacks(context.cluster().getNode(node).getCatalog().submit(transaction), _ -> {}, _ -> {});
         }
     }
@@ -200,7 +204,8 @@ refusalListener.accept(error);
     }
 
     /** Starts a subscriber at the beginning, or at the frontier of another. */
-    void addSubscriber() { if (isCreated && !isPurged) {
+    void addSubscriber() {
+        if (isCreated && !isPurged) {
             subscribe(
                     context.drawElement(endpoints),
                     subscribers.isEmpty() || context.random().nextBoolean()
@@ -253,7 +258,10 @@ refusalListener.accept(error);
     private void repeatAfterConflict(String sql) {
         context.statements().runStatement(() -> sql, message -> {
             if (message.isEmpty()) {
-                repeatAfterConflict(sql); } else if (sql.endsWith("PURGE")) { purgeListener.run(); }
+                repeatAfterConflict(sql);
+            } else if (sql.endsWith("PURGE")) {
+                purgeListener.run();
+            }
         });
     }
 
@@ -355,7 +363,9 @@ refusalListener.accept(error);
         } else if (failure.contains(PLAN_PROBLEM)) {
             resumeQuery();
             scheduleResubscription(endpoint, subscriber, subscriber.getFrontier());
-        } else if (reusesName && subscriber.getStart() == Timestamps.END && failure.matches(".*(was dropped|another query).*")) {
+        } else if (reusesName
+                && subscriber.getStart() == Timestamps.END
+                && failure.matches(".*(was dropped|another query).*")) {
             // A stale node has described the purged query, whose replicas have delivered nothing.
             scheduleResubscription(endpoint, subscriber, subscriber.getFrontier());
         } else if (hasUnavoidableGap(subscriber)) {

@@ -42,8 +42,8 @@ final class Workload {
         REPLACE_QUERY,
         REPLACE_QUERY_OPTIONS,
         RESUME_QUERY,
-MARK_PLAN_OUTDATED,
-DROP_QUERY,
+        MARK_PLAN_OUTDATED,
+        DROP_QUERY,
         DROP_QUERY_IN_OUTAGE,
         ADD_SUBSCRIBER,
         PAUSE_SUBSCRIBER
@@ -210,7 +210,7 @@ DROP_QUERY,
             case REPLACE_QUERY -> query.replaceQuery(drawShape());
             case REPLACE_QUERY_OPTIONS -> query.replaceQuery(null);
             case MARK_PLAN_OUTDATED -> query.markPlanOutdated();
-case RESUME_QUERY -> query.resumeQuery();
+            case RESUME_QUERY -> query.resumeQuery();
             case DROP_QUERY -> query.dropQuery();
             case DROP_QUERY_IN_OUTAGE -> dropQueryInOutage(stream, query);
             case ADD_SUBSCRIBER -> query.addSubscriber();
