@@ -28,6 +28,8 @@ Entries that contradict the checkpoint become a gap, which peers fill. The peers
 
 `soak --backups` first found nothing in 32 seeds with the fix reverted: a member that is cut off for long is evicted and deletes its copy, so truncations were rare, and the audit query
 reads only one member. With a failover of 1 to 2.5 s in each episode and a comparison of the members' logs, 2 of 24 seeds find it.
+With the fix, 300 seeds from 8100000 had no violation of safety and no stall. Three had a wrong status during other faults (8100081, 8100164, 8100212). In three, the final audit was late, since it
+reads a longer history in steps of one row (8100086, 8100216, 8100274). In one, the comparison itself read a chunk that a fault had damaged.
 
 Chunks of earlier versions have no terms. They are checked where a term begins in them, which finds N800's case but not a whole chunk of replaced entries.
 
