@@ -110,7 +110,7 @@ final class Capture implements LiveInput, Closeable {
         stopReceiving();
         ReadState state = directory.readCursor().state();
         List<Long> connections = spool.listUnreadConnections(state);
-        rejections.loadEarlierRejections();
+        rejections.beginPass();
         for (long connection : connections) {
             TextPosition start = state.getPosition(connection);
             RawLines.rejectLines(

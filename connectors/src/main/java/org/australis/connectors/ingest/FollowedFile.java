@@ -96,8 +96,8 @@ final class FollowedFile implements LiveInput, Closeable {
             context.readText(input, stream, start, stream::addFingerprint);
             start = stream.createSuccessorStart();
             watcher.removeCurrentFile();
-            replacePreviousChannel(file.channel().position(stream.getOffset()));
-        } while (watcher.getCurrentFile().isDirectSuccessor());
+            replacePreviousChannel(file.channel.position(stream.getOffset()));
+        } while (watcher.getCurrentFile().verifyDirectSuccession());
     }
 
     private synchronized void replacePreviousChannel(@Nullable FileChannel channel) throws IOException {

@@ -102,7 +102,7 @@ final class IngestRun implements AutoCloseable {
             } else {
                 acquirer.acquireInitialStreams(streams);
             }
-            context.rejections().loadEarlierRejections();
+            context.rejections().beginPass();
             TableDefinition table = target.getTable();
             InputLayout layout = InputLayout.fromOptions(table, options.layoutOptions());
             try (RowFeed feed = feeds.openFeed(table, layout, target.createAssigner(streams, options), acquirer)) {

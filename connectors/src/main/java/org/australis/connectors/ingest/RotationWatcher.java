@@ -31,6 +31,7 @@ final class RotationWatcher implements Closeable {
     /** The number of files that have had the path after the last of {@link #files}. */
     private int creationCount;
 
+    private boolean hasBreak;
     private boolean isClosed;
 
     RotationWatcher(Path path, Consumer<String> messages) throws IOException {
@@ -57,7 +58,7 @@ final class RotationWatcher implements Closeable {
         for (OpenFile file : List.copyOf(files)) {
             if (hasPosition(file, position)) {
                 while (!files.getFirst().equals(file)) {
-                    files.removeFirst().channel().close();
+                    files.removeFirst().channel.close();
                 }
                 return true;
             }
@@ -75,7 +76,7 @@ final class RotationWatcher implements Closeable {
                 files.addFirst(file);
                 return true;
             } else if (file != null) {
-                file.channel().close();
+                file.channel.close();
             }
         }
         return false;
@@ -85,20 +86,21 @@ final class RotationWatcher implements Closeable {
     synchronized boolean hasLaterContent() {
         try {
             openNewFile();
-            for (OpenFile file : files) {
-                if (!file.equals(files.getFirst()) && file.channel().size() > 0) {
-                    return true;
-                }
+            boolean hasContent = false;
+            hasBreak = false;
+            for (OpenFile file : files.stream().skip(1).toList()) {
+                hasContent |= file.channel.size() > 0;
+                hasBreak |= !file.verifyDirectSuccession();
             }
-            return false;
+            return hasContent;
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read " + path, exception);
         }
     }
 
-    /** Returns whether a file that is not open may have had the path after the current one. */
+    /** Returns whether bytes that no open file has may have had the path after the current file. */
     synchronized boolean mayHaveMissedFile() {
-        return creationCount > 0 || files.stream().skip(1).anyMatch(file -> !file.isDirectSuccessor());
+        return creationCount > 0 || hasBreak;
     }
 
     @Override
@@ -109,7 +111,7 @@ final class RotationWatcher implements Closeable {
         isClosed = true;
         try (counter) {
             for (OpenFile file : files) {
-                file.channel().close();
+                file.channel.close();
             }
         }
     }
@@ -118,9 +120,9 @@ final class RotationWatcher implements Closeable {
         while (!isClosed) {
             try {
                 wait(GrowingFileStream.POLL_INTERVAL.toMillis());
-                openNewFile();
-            } catch (IOException _) {
-                // The reader gets the error from hasLaterContent, if it persists.
+                boolean _ = hasLaterContent();
+            } catch (UncheckedIOException _) {
+                // The reader gets the error too, if it persists.
             } catch (InterruptedException _) {
                 return;
             }
@@ -134,7 +136,7 @@ final class RotationWatcher implements Closeable {
             // logrotate creates a file before it sets its owner and mode.
             if (inode < 0
                     || (!files.isEmpty()
-                            && (inode == files.getLast().inode()
+                            && (inode == files.getLast().inode
                                     || (!Files.isReadable(path) && path.toFile().length() == 0)))) {
                 return;
             }
@@ -147,7 +149,7 @@ final class RotationWatcher implements Closeable {
                 files.add(file);
                 creationCount = 0;
             } else if (file != null) {
-                file.channel().close();
+                file.channel.close();
             }
         }
     }

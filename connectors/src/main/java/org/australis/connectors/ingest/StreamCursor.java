@@ -65,7 +65,7 @@ final class StreamCursor {
         List<Span> holes = listMissingSpans();
         boolean extendsHole = !holes.isEmpty()
                 && holes.getLast().to() == resumePoint.boundary()
-                && resumePoint.status().restoreTime() == Timestamps.BEGINNING;
+                && resumePoint.status().restoreTime() <= holes.getLast().from();
         return new Span(extendsHole ? holes.getLast().from() : resumePoint.boundary(), end);
     }
 

@@ -45,7 +45,7 @@ public final class GrowingFileStream extends InputStream {
 
     @Override
     public int available() throws IOException {
-        return Math.clamp(file.channel().size() - offset, 0, Integer.MAX_VALUE);
+        return Math.clamp(file.channel.size() - offset, 0, Integer.MAX_VALUE);
     }
 
     @Override
@@ -58,7 +58,7 @@ public final class GrowingFileStream extends InputStream {
         while (true) {
             // The check precedes the read, so that the file is read to its end.
             boolean isLastRead = hasWriterLeft.getAsBoolean();
-            int count = file.channel().read(ByteBuffer.wrap(buffer, bufferOffset, length), offset);
+            int count = file.channel.read(ByteBuffer.wrap(buffer, bufferOffset, length), offset);
             requireUnchangedTail();
             if (count >= 0) {
                 appendTail(buffer, bufferOffset, count);

@@ -13,13 +13,30 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A file that has had a followed path. It stays readable after a rename or a deletion.
- *
- * @param isDirectSuccessor whether no other file has had the path since the previous open file
- */
-public record OpenFile(FileChannel channel, long inode, FileTime creationTime, boolean isDirectSuccessor) {
+/** A file that has had a followed path. It stays readable after a rename or a deletion. Thread-safe. */
+public final class OpenFile {
     static final int SAMPLE_BYTES = 4096;
+
+    public final FileChannel channel;
+    public final long inode;
+    private final FileTime creationTime;
+    private boolean isDirectSuccessor;
+    private byte[] head = {};
+
+    private OpenFile(FileChannel channel, long inode, FileTime creationTime, boolean isDirectSuccessor) {
+        this.channel = channel;
+        this.inode = inode;
+        this.creationTime = creationTime;
+        this.isDirectSuccessor = isDirectSuccessor;
+    }
+
+    /** Returns whether no other file has had the path since the previous open file, and no call has seen this one truncated. */
+    public synchronized boolean verifyDirectSuccession() throws IOException {
+        byte[] earlierHead = head;
+        head = readBytesBefore(SAMPLE_BYTES);
+        isDirectSuccessor &= Arrays.equals(earlierHead, Arrays.copyOf(head, Math.min(head.length, earlierHead.length)));
+        return isDirectSuccessor;
+    }
 
     /** Returns null if {@code path} has no file, or changes meanwhile. */
     public static @Nullable OpenFile tryOpen(Path path, boolean isDirectSuccessor) throws IOException {

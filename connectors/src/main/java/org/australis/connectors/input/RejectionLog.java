@@ -36,6 +36,7 @@ public final class RejectionLog implements Closeable {
 
     private final PrintWriter messages;
     private long count;
+    private boolean hasUnreadLines;
 
     /** The lines that earlier passes over the input have written. Each cancels one line for the same record. */
     private final Long2IntOpenHashMap earlierCountsByHash = new Long2IntOpenHashMap();
@@ -61,16 +62,9 @@ public final class RejectionLog implements Closeable {
         return path;
     }
 
-    /** Call it before each pass over input that may be repeated, once the earlier runs of that input have ended. */
-    public void loadEarlierRejections() {
-        earlierCountsByHash.clear();
-        try {
-            if (file == null) {
-                LineFiles.visitLines(Objects.requireNonNull(path), this::countEarlierLine);
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read " + path, exception);
-        }
+    /** Call it before each pass over input that may be repeated. The next rejection then reads the lines that the file has. */
+    public void beginPass() {
+        hasUnreadLines = file == null;
     }
 
     /** Writes all of {@code rejections}, and then throws the first as INVALID under {@link ErrorPolicy#FAIL}. */
@@ -94,6 +88,11 @@ public final class RejectionLog implements Closeable {
     /** Only writes {@code rejections} to the file. */
     public void writeRejections(List<Rejection> rejections) {
         try {
+            if (hasUnreadLines && !rejections.isEmpty()) {
+                hasUnreadLines = false;
+                earlierCountsByHash.clear();
+                LineFiles.visitLines(Objects.requireNonNull(path), this::countEarlierLine);
+            }
             List<String> lines = new ArrayList<>();
             for (Rejection rejection : rejections) {
                 long hash = hashRecord(rejection.file(), rejection.line(), rejection.text());

@@ -118,6 +118,18 @@ class FollowedFileTest {
         }
     }
 
+    @Test
+    void aSuccessorThatIsRewrittenBeforeItsTurnIsNoDirectOne() throws IOException {
+        try (RotationWatcher watcher = new RotationWatcher(path, _ -> {})) {
+            Files.delete(path);
+            for (int value = 2; value <= 3; value++) {
+                Files.writeString(path, formatFile(value));
+                assertThat(watcher.hasLaterContent()).isTrue();
+                assertThat(watcher.mayHaveMissedFile()).isEqualTo(value == 3);
+            }
+        }
+    }
+
     private boolean tryRestart() throws IOException {
         closeFile();
         file = new FollowedFile(path, _ -> {});
