@@ -105,13 +105,8 @@ final class AgentFaultScenario implements AutoCloseable {
         trace.append(runWithInput("", "ingest", table, "--all-streams", "--close", "--rejects=" + rejectsFile)
                 .assertSuccess()
                 .errors());
-        List<String> storedTags = new ArrayList<>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(spoolRoot, table + ".*.jsonl")) {
-            for (Path file : files) {
-                storedTags.addAll(RowAudit.readTags(file));
-                trace.append(file + ": " + RowAudit.readTags(file) + "\n");
-            }
-        }
+        List<String> storedTags = readStoredTags();
+        trace.append("stored: " + storedTags + "\n");
         List<StreamStatus> statuses = SingleNodeFixture.listStatuses(table);
         trace.append(statuses + "\n" + RowAudit.readText(rejectsFile));
         if (!mayHaveGap) {
@@ -197,14 +192,34 @@ final class AgentFaultScenario implements AutoCloseable {
         }
         Instant until = Instant.ofEpochMilli(
                 Math.max(latestMillis, boundary == Boundary.CLOCK ? System.currentTimeMillis() : 0) + 1);
-        while (SingleNodeFixture.listStatuses(table).stream()
-                        .filter(status -> status.findLastBoundary() >= Timestamps.fromInstant(until))
-                        .count()
-                < 2) {
+        while (!hasCaughtUp(until)) {
             superviseAgents();
             writeRows(2, true);
             Thread.sleep(100);
         }
+    }
+
+    /** Live segments overtake a backlog, whose span is a hole until the agent has sent it. */
+    private boolean hasCaughtUp(Instant until) throws IOException {
+        List<StreamStatus> statuses = SingleNodeFixture.listStatuses(table);
+        List<String> fileTags = readStoredTags();
+        fileTags.addAll(RowAudit.readTags(rejectsFile));
+        return statuses.stream()
+                .allMatch(status -> status.findLastBoundary() >= Timestamps.fromInstant(until)
+                        && (mayHaveGap
+                                ? !audit.hasRequiredRowInHole(status, fileTags)
+                                : status.listHoles().isEmpty()));
+    }
+
+    private List<String> readStoredTags() throws IOException {
+        List<String> tags = new ArrayList<>();
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(Files.createDirectories(spoolRoot), table + ".*.jsonl")) {
+            for (Path file : files) {
+                tags.addAll(RowAudit.readTags(file));
+            }
+        }
+        return tags;
     }
 
     /** Rows are up to 900 ms out of order, which only {@code --max-lag} can make late. */
@@ -281,6 +296,7 @@ final class AgentFaultScenario implements AutoCloseable {
         agent.close();
         agents.remove(agent);
         audit.requireTags(RowAudit.readTags(spoolRoot.resolve(table)));
+        audit.requireTags(RowAudit.readTags(spoolRoot.resolve(table + ".captures")));
         trace.append(
                 Instant.now() + " an agent has ended:\n" + agent.readOutput().indent(4));
     }

@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 
@@ -90,6 +91,15 @@ final class RowAudit {
                 .filteredOn(tag -> !seenTags.contains(tag) && !isInNamedSpan(rowsByTag.get(tag), statuses))
                 .as("rows of spans that were declared complete")
                 .isEmpty();
+    }
+
+    boolean hasRequiredRowInHole(StreamStatus status, List<String> fileTags) {
+        SpanSet committedSpans = status.computeCommittedSpans();
+        return requiredTags.stream()
+                .filter(tag -> rowsByTag.containsKey(tag) && !fileTags.contains(tag))
+                .map(rowsByTag::get)
+                .anyMatch(row ->
+                        row.stream().equals(status.name()) && !committedSpans.contains(row.time(), row.time() + 1));
     }
 
     private static boolean isInNamedSpan(Row row, List<StreamStatus> statuses) {
