@@ -122,13 +122,20 @@ public final class Source implements AutoCloseable {
      * {@link #getRecovery} returns them.
      */
     public void holdRows(Batch rows) {
-        holdRows(rows, "");
+        holdRows(rows, "", () -> {});
     }
 
-    /** Like {@link #holdRows(Batch)}, and atomically stores {@code cursor}, the position of the caller's input after {@code rows}. */
-    public void holdRows(Batch rows, String cursor) {
-        quota.runBelowLimits(() ->
-                writeJournal(rows.estimateBytes(), (target, callback) -> target.holdRows(rows, cursor, callback)));
+    /**
+     * Like {@link #holdRows(Batch)}, and atomically stores {@code cursor}, the position of the caller's input after {@code rows}.
+     * {@code onDurable} runs on the event loop once both would survive a power loss, and so never without a spool directory.
+     */
+    public void holdRows(Batch rows, String cursor, Runnable onDurable) {
+        quota.runBelowLimits(() -> writeJournal(
+                rows.estimateBytes(),
+                (target, callback) -> target.holdRows(rows, cursor, () -> {
+                    onDurable.run();
+                    callback.run();
+                })));
     }
 
     /** Declares that every held row before {@code time} has been passed to {@link #send}. */

@@ -20,12 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that wait for a boundary: those of this run's input, and those that earlier inputs have left in their spools. */
 final class HeldRows {
-    /**
-     * The rows of one input.
-     *
-     * @param overlap how they relate to those of the earlier inputs, or null if that is unknown
-     * @param isReplaceable whether a later input that repeats this one replaces them
-     */
+    /** The rows of one input. {@code overlap} relates them to those of the earlier inputs, or is null if unknown. */
     private record Layer(RowSorter sorter, @Nullable Overlap overlap, boolean isReplaceable, boolean hasMarkers) {}
 
     /** The rows of this run's input, including those of its earlier runs. */
@@ -54,13 +49,8 @@ final class HeldRows {
         RowSorter sorter = earlier == null ? new RowSorter(RowSorter.MAX_BYTES) : earlier.sorter();
         sorter.addRows(rows);
         if (sorter.getAddedRowCount() > 0) {
-            earlierLayers.put(
-                    inputId,
-                    new Layer(
-                            sorter,
-                            overlap,
-                            input.validity() == RunDirectory.Validity.REPLACEABLE,
-                            input.hasMarkers()));
+            boolean isReplaceable = input.validity() == RunDirectory.Validity.REPLACEABLE;
+            earlierLayers.put(inputId, new Layer(sorter, overlap, isReplaceable, input.hasMarkers()));
         }
     }
 
@@ -112,9 +102,7 @@ final class HeldRows {
         if (findOwnOverlap() == Overlap.REPEAT) {
             earlierLayers.values().stream()
                     .filter(Layer::isReplaceable)
-                    .forEach(layer -> replacedRows.accept(layer.sorter()
-                            .releaseRows(Timestamps.END, Long.MAX_VALUE)
-                            .rows()));
+                    .forEach(layer -> replacedRows.accept(layer.sorter().releaseAllRows()));
             earlierLayers.values().removeIf(Layer::isReplaceable);
         }
     }
@@ -150,10 +138,8 @@ final class HeldRows {
     /** Each count cancels one row with its hash. */
     private static Batch removeCountedRows(Batch rows, Long2IntOpenHashMap countsByHash) {
         long[] hashes = hashRows(rows);
-        return SegmentCutter.selectRows(
-                rows,
-                IntArrayList.toList(
-                        IntStream.range(0, rows.rowCount()).filter(row -> countsByHash.addTo(hashes[row], -1) <= 0)));
+        IntStream indexes = IntStream.range(0, rows.rowCount()).filter(row -> countsByHash.addTo(hashes[row], -1) <= 0);
+        return SegmentCutter.selectRows(rows, IntArrayList.toList(indexes));
     }
 
     private static long[] hashRows(Batch rows) {

@@ -76,10 +76,7 @@ final class IngestRun implements AutoCloseable {
         progress = new IngestProgress(context.messages(), options.spoolRoot(), table, directory != null);
         recovery = new SpoolRecovery(context, directory, boundaryFile, progress);
         continuity = new Continuity(options.mode(), options.continuity(), cursor);
-        heldRows = new HeldRows(
-                continuity,
-                rows -> progress.storeRejectedRows(
-                        rows, "the input corrects that of a failed run, and lacks rows that were not sent then"));
+        heldRows = new HeldRows(continuity, rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
         cutter = new SegmentCutter(
                 table, continuity, options.continuity().skipsCommittedSpans(), options.mode() != Mode.FILES);
         acquirer = new StreamAcquirer(
@@ -176,9 +173,15 @@ final class IngestRun implements AutoCloseable {
             long pacedTime = computePacedTime(completeTime);
             long timeoutNanos = sendDeadlineNanos - System.nanoTime();
             if (timeoutNanos <= 0 || heldRows.ownRows.getHeldBytes() - heldBytesAfterSend >= SEGMENT_BYTES) {
-                sendRowsBefore(Math.min(completeTime, pacedTime), feed);
-                recordAcknowledgements(feed);
                 sendDeadlineNanos = System.nanoTime() + BOUNDARY_INTERVAL_NANOS;
+                long boundary = Math.min(completeTime, pacedTime);
+                InputCursor cursor = spool.getDurableCursor();
+                if (cursor != null && !hasEnded && feed instanceof ReaderFeed reader) {
+                    boundary = Math.min(boundary, cursor.state().times().boundary());
+                    reader.releaseBytes(cursor);
+                }
+                sendRowsBefore(boundary, feed);
+                recordAcknowledgements(feed);
                 heldBytesAfterSend = heldRows.ownRows.getHeldBytes();
             } else if (hasEnded || completeTime > pacedTime) {
                 TimeUnit.NANOSECONDS.sleep(timeoutNanos);
@@ -233,6 +236,7 @@ final class IngestRun implements AutoCloseable {
 
     /** Returns the time before which the ended input is complete. An empty file also ends the input that an earlier run has left. */
     private long endInput(RowFeed feed) throws InterruptedException {
+        spool.syncCursor();
         long endTime = Math.max(feed.getBoundary(), heldRows.ownRows.getRowsEnd());
         if (options.mode() == Mode.FILES) {
             acquirer.acquireStreams(fileStreams, Math.max(endTime, options.finalBoundary()));
@@ -281,22 +285,18 @@ final class IngestRun implements AutoCloseable {
         recordAcknowledgements(feed);
         feed.finishInput();
         if (options.mode() == Mode.FOLLOWED_FILE) {
-            progress.storeGapRows(
-                    heldRows.ownRows.releaseRows(Timestamps.END, Long.MAX_VALUE).rows(), continuity.getInputId());
+            progress.storeGapRows(heldRows.ownRows.releaseAllRows(), continuity.getInputId());
         }
         recovery.reportMissingSpans(cutter.listCursors());
         recovery.deleteFinishedSpools(spool.source, heldRows.getNextTime());
         spool.deleteSpool();
         if (heldRows.getRecoveredRowsEnd() != Timestamps.BEGINNING) {
-            context.messages()
-                    .accept(
-                            "the spool keeps rows of an earlier run for the next ingest. Those of an incomplete block need further input or, if it has no more rows, --until");
+            context.messages().accept("the spool keeps rows of an incomplete block, until further input or --until");
         }
-        context.messages()
-                .accept("acknowledged " + progress.getAcknowledgedRowCount() + " rows; "
-                        + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + sentStreamCount
-                        + " of the table's " + context.target().getStreamCount() + " streams"
-                        + progress.describeSkippedRows());
+        String summary = "acknowledged " + progress.getAcknowledgedRowCount() + " rows; "
+                + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + sentStreamCount
+                + " of the table's " + context.target().getStreamCount() + " streams";
+        context.messages().accept(summary + progress.describeSkippedRows());
     }
 
     /** A feed releases only input whose boundary is stored. A position within an omitted span would hide the rest of that span from the next run. */
@@ -346,8 +346,9 @@ final class IngestRun implements AutoCloseable {
         while (sentBoundary < boundary) {
             RowSorter.Release release = heldRows.releaseRows(boundary, SEGMENT_BYTES, cutter::findRepetitions);
             SegmentCutter.Step step = cutter.cutStep(release.rows(), release.to());
-            spool.holdRows(Batch.EMPTY, feed);
-            spool.syncCursor();
+            if (spool.holdRows(Batch.EMPTY, feed)) {
+                spool.syncCursor();
+            }
             sender.storeOmissions(step);
             if (sentBoundary == Timestamps.BEGINNING && isFirstInput()) {
                 feed.recordAcknowledgement(Timestamps.MIN_ROW_TIME);
@@ -357,10 +358,6 @@ final class IngestRun implements AutoCloseable {
             }
             sender.sendStep(step, release.to());
             sentBoundary = release.to();
-        }
-        if (feed instanceof ReaderFeed reader) {
-            spool.syncCursor();
-            reader.releaseBytes();
         }
         spool.source.releaseHeldRows(heldRows.ownRows.getNextTime());
         recovery.deleteFinishedSpools(spool.source, heldRows.getNextTime());

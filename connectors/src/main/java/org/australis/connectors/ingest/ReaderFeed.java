@@ -89,10 +89,10 @@ final class ReaderFeed implements RowFeed {
         return state;
     }
 
-    /** Declares that no run needs the bytes of the returned rows again. */
-    void releaseBytes() {
+    /** Declares that no run reads the bytes before {@code cursor} again. */
+    void releaseBytes(InputCursor cursor) {
         if (liveInput != null) {
-            liveInput.releaseBytes(state);
+            liveInput.releaseBytes(cursor.state());
         }
     }
 

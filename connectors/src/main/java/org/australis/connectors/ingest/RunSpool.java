@@ -28,7 +28,7 @@ final class RunSpool implements AutoCloseable {
 
     private int listedStreamCount;
 
-    private boolean isCursorSynced = true;
+    private volatile @Nullable InputCursor durableCursor;
 
     RunSpool(
             IngestContext context,
@@ -41,6 +41,7 @@ final class RunSpool implements AutoCloseable {
         this.context = context;
         this.directory = directory;
         this.cursor = cursor;
+        durableCursor = cursor;
         this.continuity = continuity;
         this.progress = progress;
         IngestTarget target = context.target();
@@ -71,24 +72,32 @@ final class RunSpool implements AutoCloseable {
         }
     }
 
-    /** Stores {@code rows} together with the cursor after them, if either is new. */
-    void holdRows(Batch rows, RowFeed feed) {
+    /** Stores {@code rows} together with the cursor after them, if either is new. Returns whether the cursor is. */
+    boolean holdRows(Batch rows, RowFeed feed) {
         InputCursor last = cursor;
         if (last != null && feed instanceof ReaderFeed reader) {
             cursor = last.advanceCursor(continuity, reader.getState());
         }
-        if (!rows.isEmpty() || !Objects.equals(cursor, last)) {
-            source.holdRows(rows, cursor == null ? "" : cursor.encodeCursor());
-            isCursorSynced = false;
+        InputCursor next = cursor;
+        if (directory == null) {
+            durableCursor = next;
+        } else if (!rows.isEmpty() || !Objects.equals(next, last)) {
+            source.holdRows(rows, next == null ? "" : next.encodeCursor(), () -> durableCursor = next);
+        }
+        return !Objects.equals(next, last);
+    }
+
+    /** No segment or rejection may leave the run before the cursor that it depends on is durable, or a later run could contradict it. */
+    void syncCursor() {
+        if (!Objects.equals(cursor, durableCursor)) {
+            source.sync();
         }
     }
 
-    /** Call it before a segment or a rejection leaves the run, so that no later run parses their lines with another outcome. */
-    void syncCursor() {
-        if (!isCursorSynced && directory != null) {
-            source.sync();
-        }
-        isCursorSynced = true;
+    /** Returns null if the input has no cursor. */
+    @Nullable
+    InputCursor getDurableCursor() {
+        return durableCursor;
     }
 
     @Nullable

@@ -115,6 +115,10 @@ public final class RowSorter {
         return new Release(rowCount == 0 ? Batch.EMPTY : copyReleasedRows(advancedRuns, rowCount), to);
     }
 
+    public Batch releaseAllRows() {
+        return releaseRows(Timestamps.END, Long.MAX_VALUE).rows();
+    }
+
     private static Batch copyReleasedRows(List<SortedRun> advancedRuns, int rowCount) {
         Batch template = advancedRuns.getFirst().rows;
         BatchBuilder builder = new BatchBuilder(template, rowCount);
