@@ -1,6 +1,6 @@
 # K30: Any local user can send to a loopback listener
 
-Status: open
+Status: fixed
 
 Known from the project's docs. `ingest --listen` without TLS accepts rows from every user of the machine, and sends them with the
 agent's token.
@@ -17,3 +17,5 @@ A second trial used a sender with uid 65534. `/proc/net/tcp` gave that uid while
 its owner by closing at once. Accepting unknown owners protects nothing, and refusing them loses the rows of a pipeline that connects once per block.
 
 **Tests.** `ListenCommandTest.aLoopbackSenderWithoutCredentialsIsRefused`, which is expected to fail.
+
+**Closed** by [the redesign](../agent-continuity.md). `--listen unix:PATH` has mode 600, and TCP and UDP need `--allow-unauthenticated`. `ListenCommandTest.tcpAndUdpNeedAnExplicitOption`.

@@ -1,6 +1,6 @@
 # K6: Recovered rows cancel equal rows, or were discarded
 
-Status: open
+Status: fixed
 
 Known from the project's journal, docs and tests. Rows were missing after a crash or a bad row.
 
@@ -25,3 +25,5 @@ Only a position from the producer, such as a sequence number in the row, separat
 `SpooledRowsTest.aProducerThatContinuesAfterABadRowLosesNoOtherRow`,
 `SpooledRowsTest.correctedInputReplacesTheUnsentRowsOfTheFailedRun`, `SpooledRowsTest.equalRowsOnBothSidesOfACrashCountTwice`,
 which is expected to fail.
+
+**Closed** by [the redesign](../agent-continuity.md). No rule can continue in both histories, so the agent stops until `--on-overlap` decides. `SpooledRowsTest.aRowThatEqualsAHeldRowStopsTheAgentUntilAnOptionDecides`.

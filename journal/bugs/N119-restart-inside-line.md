@@ -1,6 +1,6 @@
 # N119: A restart read the rest of a line as a row
 
-Status: open
+Status: fixed
 
 Found by the client tester, a model. The record had id 600 instead of 1234600.
 
@@ -22,3 +22,5 @@ feed or a digit. Rejecting each first line after a kill would lose a valid row i
 
 **Tests.** `PipeLineStreamTest`, `SourceOutageTest.aRestartContinuesWithinALineOfANamedPipe`, and expected to fail,
 `PipeLineStreamTest.anIncompleteLineStaysInThePipeOutsideLinux`.
+
+**Closed** by [the redesign](../agent-continuity.md). Outside Linux each restart leaves a gap, which includes the first row. `GapTest.theFirstRowsOfANewPipeAreNotSent`.

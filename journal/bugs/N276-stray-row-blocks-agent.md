@@ -1,6 +1,6 @@
 # N276: A row of another agent's stream blocks a pipe, file or Kafka agent
 
-Status: open
+Status: fixed
 
 Suspected by a model that read the code, and reproduced by a test. The agent sent none of its own streams until the other ended.
 
@@ -13,3 +13,5 @@ Rejecting it at once, as a socket does, would lose the valid rows of an input th
 if the owner acknowledges nothing for 10 s. Polling without that timeout would hide two agents that wait for each other. Setting the rows aside needs a boundary per stream in the spool and in Kafka's offsets.
 
 **Tests.** `AgentHandoverTest.aRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams`, and `aFirstRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams`, which is expected to fail.
+
+**Closed** by [the redesign](../agent-continuity.md). Bytes are spooled before any lock, and an agent with streams of its own waits at most 10 s without progress. `AgentHandoverTest.aFirstRowOfAnotherAgentsStreamDoesNotBlockTheOwnStreams`.

@@ -1,6 +1,6 @@
 # N427: A rotation that no agent saw lost the rest of the old file
 
-Status: open
+Status: fixed
 
 Found by the operator tester, a model. The record had 80 of 120 rows after a rotation while a restarted agent waited for the cluster.
 
@@ -22,3 +22,5 @@ a copy and the truncation, or to an empty file that was then truncated. The agen
 **Also open, and not attempted.** `live.1.jsonl` may be the input of another stream. The order of an edited file cannot be taken from its number, since some tools count up and others down.
 
 **Tests.** `RotationTest`. Its three cases `aFileThatNoAgentHasSeen...` are expected to fail.
+
+**Closed** by [the redesign](../agent-continuity.md). No file is guessed. A rotation that no agent has watched leaves a gap. `RotationTest.aFileThatNoAgentHasSeenLeavesAHoleThatItCanFill`.

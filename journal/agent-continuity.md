@@ -1,0 +1,72 @@
+# The agent proves continuity
+
+## Problem
+
+`ingest` had to decide what a new run's input covered, and guessed: from the names and modification times of rotated files, from whether
+a first row was earlier than that of the last run, and from digests of rows that a clock had rejected. Without a guess it declared the
+span before its first row empty. The package grew from 2,217 to 6,576 lines, and its bugs did not become rarer.
+
+Six more were found by reading, and then reproduced on real processes of 8c515bd9. In the first three, rows of seconds 0 to 9 and 20
+to 29 reach an agent, and those between do not.
+
+| Id | Trigger | 8c515bd9 | Now |
+|---|---|---|---|
+| N802 | A topic is recreated between two runs | Exit code 0, no hole | Exit code 1, a hole |
+| N803 | A socket agent is down | No hole | A hole |
+| N804 | A followed file is replaced, and the command has `--resume` | No hole | A hole |
+| N805 | Three late rows in a pipe | The last is in no file or message | It is in the file of bad rows |
+| N806 | A new stream's first row arrives in a 6 s outage | Skipped as a bad row | Sent |
+| N807 | The state files of a followed file are damaged | Ignored, and an unread span is committed | Exit code 1 |
+
+## Design
+
+1. **Bytes first.** A thread moves a pipe or socket to files before anything is parsed, locked or asked. The parser may then block for
+   as long as it needs. That deleted three timeouts, the stored table definition, the queue of rows without a status and the deferred
+   read (N520, N276, N652, N806). On Linux one `splice` moves the bytes, so a kill cannot fall between a read and a write.
+2. **Each line is parsed once.** Held rows and the position after them are one record of the spool. No verdict has to be repeated, which
+   deleted the digests of rejections, the read positions and the lists of overlaps.
+3. **One class decides coverage.** `Continuity` returns the time from which an input has every row of a missing span, for holes and
+   for the span after the boundary alike. Nothing earlier is sent (N427, N651, N802 to N804). The first line of a new pipe is in the
+   gap, so a fragment cannot enter the record (N119).
+4. **Held rows stay where they are** until a boundary passes them, and are merged per step, so a crash leaves no state of a
+   half-finished comparison. An equal row without `--on-overlap` stops the agent (K6).
+
+| Question | Options | Choice |
+|---|---|---|
+| How to resume | Parse again from an old offset and drop rows by time; or store rows with their position | The second. The first needs every verdict to be repeatable, which the clock and the catalog prevent. |
+| Where a gap ends | At the first new row; or where no missed row can lie | The second. A missed row may be up to `--max-disorder` after the first one read. The rows at both edges therefore go to a file, and raise no alert until the hole is filled. |
+| Is the clean end of a pipe a proof? | Yes; no | No. A relay that dies closes its pipe too. `--from boundary` states it instead. |
+| How to know that no file was missed | Names and times; `WatchService`; inotify | inotify. `WatchService` delivers from another thread, so no call shows that all events have arrived. |
+| How to fill a hole | Stop the agent; or take no lock below its stored boundary | The second, since stopping a socket agent makes another gap. A followed file is no longer read again after a restore: that could accept a row which the lost record lacked. |
+
+## Wrong guesses
+
+- **The first marker ends a gap.** Seed 10 of `AgentFaultTest` lost a row at the marker's own time that was written before it. A marker
+  bounds only earlier rows. The gap now ends at the marker after the first block, which assumes that no row is written more than a block early.
+- **inotify reports each creation.** It merges equal consecutive events, so two rotations counted as one. Removals are now watched too,
+  and a rename from another directory proves nothing.
+- **A sync before each step is cheap.** It made every path two to three times slower. The run now cuts only up to the last durable cursor.
+
+## Speed
+
+4 million CSV rows of 6 columns and 50 streams, into one node and a checked sum. The time runs from the first byte to the stable result. Latency is
+from writing a row and its marker to its stable event, 60 times per run. Agent and node shared 4 cores and a disk of a machine that other
+work had saturated, so only large differences count. The versions alternated, three times each, and all runs are shown.
+
+| Input | Version | Seconds | CPU seconds of `ingest` | Median latency, ms |
+|---|---|---|---|---|
+| Pipe | 8c515bd9 | 7.0, 5.5, 5.9 | 15.1, 13.4, 15.5 | 62, 46, 50 |
+| | New | 6.1, 4.6, 4.3 | 13.1, 11.4, 11.2 | 74, 61, 56 |
+| Followed file | 8c515bd9 | 4.5, 4.3, 4.8 | 10.9, 10.4, 11.6 | 64, 48, 54 |
+| | New | 5.0, 4.4, 3.9 | 11.5, 10.7, 9.8 | 76, 69, 65 |
+| TCP socket | 8c515bd9 | 5.5, 4.7, 4.8 | 12.1, 11.7, 12.7 | 62, 40, 45 |
+| | New | 4.6, 4.7, 7.1 | 11.3, 12.2, 11.2 | 55, 58, 80 |
+
+Throughput is unchanged within the noise. Latency rises by about 14 ms, the cursor's sync on that disk. With a sync before each step, an earlier
+series took 12.9 to 15.6 s, 12.8 to 13.7 s and 13.4 to 17.5 s, against 3.9 to 8.1 s for 8c515bd9.
+
+## What remains unknowable
+
+- Bytes that are written to an empty followed file and truncated away before the agent looks leave no trace.
+- Another program may read from an anonymous pipe between two agents.
+- A sender may drop rows between two connections to a running agent. A reset and lost datagrams are bad rows, but leave no gap.
