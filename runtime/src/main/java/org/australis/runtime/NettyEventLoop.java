@@ -230,6 +230,11 @@ final class NettyEventLoop implements Scheduler {
     }
 
     @Override
+    public int getCoreCount() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
     public boolean canRunOnLoop(long estimatedNanos) {
         return estimatedNanos <= COMPUTATION_PHASE_NANOS / 2;
     }

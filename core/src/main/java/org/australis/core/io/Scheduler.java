@@ -56,6 +56,11 @@ public interface Scheduler {
      */
     <T> CompletableFuture<T> offload(Supplier<T> work);
 
+    /** Returns how many workers can compute at the same time. */
+    default int getCoreCount() {
+        return 1;
+    }
+
     /** Returns whether a computation is short enough to run on the loop, instead of through {@link #runOnWorker}. */
     boolean canRunOnLoop(long estimatedNanos);
 

@@ -26,6 +26,10 @@ final class Lane {
     private final int number;
     private final long lookback;
     private final StreamSpans absences;
+
+    /** What the unfinished step lacks. */
+    private StreamSpans stepAbsences = new StreamSpans();
+
     private State state = State.BLOCKED;
     private BitSet omittedStreams = StreamSets.EMPTY;
     private long cursor;
@@ -55,7 +59,7 @@ final class Lane {
         child.skippedEnd = fork.start() > cursor ? fork.start() : skippedEnd;
         child.lastStepNanos = nowNanos;
         child.absences.addSpan(allStreams, cursor, fork.start());
-        child.absences.removeBefore(child.getLookbackStart());
+        child.absences.removeRunsBefore(child.getLookbackStart());
         return child;
     }
 
@@ -123,12 +127,20 @@ final class Lane {
         omittedStreams = StreamSets.computeDifference(omittedStreams, streams);
     }
 
-    void recordStep(BitSet absentStreams, long to, long nowNanos) {
-        absences.addSpan(absentStreams, cursor, to);
-        omittedStreams = absentStreams;
+    void beginStep(StepPlan plan) {
+        stepAbsences = new StreamSpans();
+        stepAbsences.addSpan(plan.absentStreams(), plan.from(), plan.limit());
+    }
+
+    void recordStep(long to, long nowNanos) {
+        omittedStreams = StreamSets.EMPTY;
+        for (StreamSpans.Run run : stepAbsences.listRuns(cursor, to)) {
+            absences.addSpan(run.streams(), run.from(), run.to());
+            omittedStreams = run.streams();
+        }
         cursor = to;
         lastStepNanos = nowNanos;
-        absences.removeBefore(getLookbackStart());
+        absences.removeRunsBefore(getLookbackStart());
         absences.limitRunCount(MAX_ABSENCE_RUN_COUNT);
     }
 
@@ -141,11 +153,13 @@ final class Lane {
     void renumberStreams(UnaryOperator<BitSet> mapping) {
         omittedStreams = mapping.apply(omittedStreams);
         absences.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
+        stepAbsences.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
     }
 
     /** Records that the lane has not read {@code streams}, which begin at {@code start}. */
     void addStreams(BitSet streams, long start) {
         absences.addSpan(streams, Math.max(start, getLookbackStart()), cursor);
+        stepAbsences.addSpan(streams, start, Timestamps.END);
     }
 
     private long getLookbackStart() {

@@ -31,7 +31,7 @@ final class LaneSet {
             .thenComparing(lane -> lane.getCursor() < lane.getDueEnd() || !lane.hasSkippedInput())
             .thenComparingInt(Lane::getNumber);
 
-    /** Owns the operators of the lanes. It must not call the lane set back. */
+    /** Owns the operators of the lanes. It must not add or remove a lane. */
     interface Listener {
         /** Returns false if the parent's state cannot be copied now. */
         boolean tryFork(Lane parent, Lane child, Fork fork);
@@ -134,10 +134,7 @@ final class LaneSet {
             return from < limit ? new StepPlan(from, limit, StreamSets.EMPTY, limit < warmUpEnd) : null;
         }
         if (from < lane.getDueEnd()) {
-            LaneInput.Coverage coverage = input.findCoverage(from, Math.min(lane.getDueEnd(), warmUpEnd));
-            // Rows that have left the buffer would cause one fork after another.
-            overdueInput.removeSpan(coverage.unbuffered(), from, coverage.to());
-            return new StepPlan(from, coverage.to(), coverage.unbuffered(), false);
+            return planDueStep(lane, input.findCoverage(from, Math.min(lane.getDueEnd(), warmUpEnd)));
         }
         long liveFrontier = input.getLiveFrontier();
         if (from >= liveFrontier || !isStableLaneLate()) {
@@ -154,10 +151,10 @@ final class LaneSet {
         return new StepPlan(from, limit, absentStreams, isLast);
     }
 
-    /** Records that {@code lane} has run a step up to {@code to}, and discards the lanes that it replaces. */
-    void recordStep(Lane lane, BitSet absentStreams, long to, long nowNanos) {
+    /** Records that {@code lane} has run the step of {@link Lane#beginStep} up to {@code to}, and discards the lanes that it replaces. */
+    void recordStep(Lane lane, long to, long nowNanos) {
         long previousFrontier = lane.getFrontier();
-        lane.recordStep(absentStreams, to, nowNanos);
+        lane.recordStep(to, nowNanos);
         if (to <= previousFrontier) {
             return;
         }
@@ -165,7 +162,7 @@ final class LaneSet {
             discardBeforeStableFrontier();
             return;
         }
-        BitSet readStreams = StreamSets.computeDifference(input.getStreams(), absentStreams);
+        BitSet readStreams = StreamSets.computeDifference(input.getStreams(), lane.getOmittedStreams());
         readInput.addSpan(readStreams, previousFrontier, to);
         overdueInput.removeSpan(readStreams, previousFrontier, to);
         for (Lane other : listTentativeLanes()) {
@@ -236,6 +233,17 @@ final class LaneSet {
         return false;
     }
 
+    /** A new lane reads what is buffered. Only a trailing one fetches, and only if the overdue input itself is not buffered. */
+    private StepPlan planDueStep(Lane lane, LaneInput.Coverage coverage) {
+        long from = lane.getCursor();
+        // Input that no lane can read would cause one fork after another.
+        overdueInput.removeSpan(coverage.unavailable(), from, coverage.to());
+        boolean needsFetch = !lane.equals(getForemostLane())
+                && overdueInput.listRuns(from, coverage.to()).stream()
+                        .anyMatch(run -> run.streams().intersects(coverage.unbuffered()));
+        return new StepPlan(from, coverage.to(), needsFetch ? coverage.unavailable() : coverage.unbuffered(), false);
+    }
+
     /** Returns null if {@code parent} itself is about to read the overdue input in {@code [dueFrom, dueEnd)}. */
     private @Nullable Fork planFork(Lane parent, long dueFrom, long dueEnd, long nowNanos) {
         boolean isForemost = parent.equals(getForemostLane());
@@ -257,10 +265,10 @@ final class LaneSet {
         if (!lane.isBetweenSteps() || lane.equals(getStableLane())) {
             return lane.isBetweenSteps();
         }
+        LaneInput.Coverage coverage = input.findCoverage(lane.getCursor(), lane.getCursor() + 1);
         return lane.getCursor() >= lane.getDueEnd()
                 && !StreamSets.isSubset(
-                        input.findCoverage(lane.getCursor(), lane.getCursor() + 1)
-                                .unbuffered(),
+                        lane.equals(getForemostLane()) ? coverage.unbuffered() : coverage.unavailable(),
                         lane.getOmittedStreams());
     }
 

@@ -7,4 +7,8 @@ import java.util.BitSet;
  *
  * @param isLast whether the lane will wait for input at {@code limit}
  */
-record StepPlan(long from, long limit, BitSet absentStreams, boolean isLast) {}
+record StepPlan(long from, long limit, BitSet absentStreams, boolean isLast) {
+    StepPlan limitEnd(long maxLimit) {
+        return maxLimit >= limit ? this : new StepPlan(from, maxLimit, absentStreams, false);
+    }
+}

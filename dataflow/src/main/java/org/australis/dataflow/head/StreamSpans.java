@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
@@ -44,6 +45,11 @@ final class StreamSpans {
         if (!isEmpty() && streamsByStart.firstKey() < time) {
             updateSpan(Timestamps.BEGINNING, time, _ -> StreamSets.EMPTY);
         }
+    }
+
+    /** Removes the runs that end by {@code time}. A run that continues keeps its start. */
+    void removeRunsBefore(long time) {
+        removeBefore(Objects.requireNonNullElse(streamsByStart.floorKey(time), Timestamps.BEGINNING));
     }
 
     /** Replaces the streams at each time of {@code [from, to)} by their image under {@code function}. */

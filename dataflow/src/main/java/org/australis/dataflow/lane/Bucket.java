@@ -12,7 +12,7 @@ public record Bucket(long from, long to, Batch rows, List<MissingInput> missing)
     }
 
     /** Returns whether no input is absent, although some may be uncommitted. */
-    boolean isComplete() {
+    public boolean isComplete() {
         return MissingInputs.weighAbsentInput(missing) == 0;
     }
 }

@@ -15,6 +15,10 @@ import org.australis.dataflow.feed.Segment;
  * @param overwritesSpan whether it replaces any other tentative version, because the consumer needs one lineage
  */
 public record EncodedBucket(Bucket bucket, List<Segment> segments, long[] digests, boolean overwritesSpan) {
+    public static EncodedBucket encode(Bucket bucket, FragmentProgram program) {
+        return encode(bucket, Lineage.COMPLETE, program);
+    }
+
     static EncodedBucket encode(Bucket bucket, Lineage lineage, FragmentProgram program) {
         List<Batch> partitions = RowHash.partition(bucket.rows(), program.outputKeys(), program.outputCount());
         List<Segment> segments = new ArrayList<>(partitions.size());

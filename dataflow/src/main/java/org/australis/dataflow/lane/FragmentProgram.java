@@ -53,7 +53,7 @@ public record FragmentProgram(
     }
 
     /** Returns an equal program that may run concurrently with this one. */
-    FragmentProgram recompile() {
+    public FragmentProgram recompile() {
         return new FragmentProgram(
                 name,
                 compiler.get(),

@@ -13,7 +13,7 @@ import org.australis.core.AustralisException;
  */
 public final class LaneMemory {
     /** The lanes of one fragment. */
-    interface Holder {
+    public interface Holder {
         /** The stable state of the other fragments has a lower quota of its own. */
         boolean isScan();
 
@@ -57,16 +57,16 @@ public final class LaneMemory {
         }
     }
 
-    void addHolder(Holder holder) {
+    public void addHolder(Holder holder) {
         holders.add(holder);
     }
 
-    void removeHolder(Holder holder) {
+    public void removeHolder(Holder holder) {
         holders.remove(holder);
     }
 
     /** A lane that is much smaller than the largest is always admitted, so that large queries do not stall small ones. */
-    boolean hasCapacityForLane(long byteCount) {
+    public boolean hasCapacityForLane(long byteCount) {
         return byteCount <= computeFreeBytes()
                 || byteCount <= findLargest(Holder::getTentativeBytes).getTentativeBytes() / 8;
     }

@@ -15,11 +15,14 @@ public record StepResources(
         ReplayGate replayGate,
         WorkMeter meter,
         LaneMemory memory) {
+    /** A step holds its input, a chunk of output and that chunk's encoding. */
+    private static final long HEAP_BYTES_PER_SLOT = 64 << 20;
+
     public StepResources(Scheduler scheduler, Capacities capacities) {
         this(
-                new WorkerSlots(scheduler, WorkerSlots.Kind.LIVE),
-                new WorkerSlots(scheduler, WorkerSlots.Kind.BACKGROUND),
-                new WorkerSlots(scheduler, WorkerSlots.Kind.LARGE_OUTPUT),
+                new WorkerSlots(scheduler, WorkerSlots.Kind.LIVE, countSlots(scheduler, capacities)),
+                new WorkerSlots(scheduler, WorkerSlots.Kind.BACKGROUND, countSlots(scheduler, capacities)),
+                new WorkerSlots(scheduler, WorkerSlots.Kind.LARGE_OUTPUT, 1),
                 new ReplayGate(scheduler),
                 new WorkMeter(),
                 new LaneMemory(capacities.heapBytes()));
@@ -38,6 +41,10 @@ public record StepResources(
                 .thenCompose(segments -> step.needsLargeOutput()
                         ? largeOutputSlots.runInSlot(startNanos, () -> computeSegments(step, true))
                         : CompletableFuture.completedFuture(segments));
+    }
+
+    private static int countSlots(Scheduler scheduler, Capacities capacities) {
+        return (int) Math.max(2, Math.min(scheduler.getCoreCount(), capacities.heapBytes() / HEAP_BYTES_PER_SLOT));
     }
 
     private static List<Segment> computeSegments(Lane.Step step, boolean allowsLargeOutput) {

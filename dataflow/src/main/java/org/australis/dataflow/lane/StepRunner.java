@@ -23,37 +23,17 @@ final class StepRunner {
         void onFailure(RuntimeException error);
     }
 
-    /** Predicts the duration of a step from the recent ones. A join's can grow with the square of its input. */
-    private static final class CostEstimator {
-        private static final double DECAY_FACTOR = 0.75;
-        private static final double MIN_ROW_COUNT = 256;
-        private static final double MIN_NANOS_PER_ROW = 400;
-
-        private double peakRowCount = MIN_ROW_COUNT;
-        private double peakNanos;
-
-        long estimateNanos(int rowCount) {
-            double growth = Math.max(1, rowCount / peakRowCount);
-            return (long) (Math.max(peakNanos, MIN_ROW_COUNT * MIN_NANOS_PER_ROW) * growth * growth);
-        }
-
-        void recordStep(int rowCount, long nanos) {
-            peakRowCount = Math.max(Math.max(MIN_ROW_COUNT, rowCount), DECAY_FACTOR * peakRowCount);
-            peakNanos = Math.max((double) nanos, DECAY_FACTOR * peakNanos);
-        }
-    }
-
     private record Result(@Nullable EncodedBucket output, long durationNanos) {}
 
     /** A step that waits for a worker or runs on one. Once it is abandoned, its outcome is ignored. */
     private static final class Run {
         final Lane.Step step;
-        final CostEstimator cost;
+        final StepCostEstimator cost;
         final Listener listener;
         final long startNanos;
         boolean isAbandoned;
 
-        Run(Lane.Step step, CostEstimator cost, Listener listener, long startNanos) {
+        Run(Lane.Step step, StepCostEstimator cost, Listener listener, long startNanos) {
             this.step = step;
             this.cost = cost;
             this.listener = listener;
@@ -64,8 +44,8 @@ final class StepRunner {
     private final Environment environment;
     private final StepResources resources;
     private final Runnable idleListener;
-    private final CostEstimator liveCost = new CostEstimator();
-    private final CostEstimator backgroundCost = new CostEstimator();
+    private final StepCostEstimator liveCost = new StepCostEstimator();
+    private final StepCostEstimator backgroundCost = new StepCostEstimator();
     private final List<Run> workerRuns = new ArrayList<>(2);
     private long liveStepNanos;
 

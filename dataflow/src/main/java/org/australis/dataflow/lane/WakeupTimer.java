@@ -5,19 +5,19 @@ import org.australis.core.io.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a task at the earliest of the requested times. The task must request its next run itself. */
-final class WakeupTimer {
+public final class WakeupTimer {
     private final Environment environment;
     private final Runnable task;
     private Scheduler.@Nullable Timer timer;
     private long dueNanos = Long.MAX_VALUE;
 
-    WakeupTimer(Environment environment, Runnable task) {
+    public WakeupTimer(Environment environment, Runnable task) {
         this.environment = environment;
         this.task = task;
     }
 
     /** {@code Long.MAX_VALUE} requests nothing. */
-    void requestWakeup(long timeNanos) {
+    public void requestWakeup(long timeNanos) {
         if (timeNanos >= dueNanos) {
             return;
         }

@@ -18,27 +18,25 @@ public final class WorkerSlots {
 
     /** Which steps use the slots. */
     enum Kind {
-        LIVE(2, LIVE_SLICE_NANOS),
+        LIVE(LIVE_SLICE_NANOS),
         /** These threads get less CPU time, so their steps take longer without being more expensive. */
-        BACKGROUND(2, 20 * LIVE_SLICE_NANOS),
+        BACKGROUND(20 * LIVE_SLICE_NANOS),
         /** The output or the copies of such a step can fill a fragment's memory quota, so they never overlap. */
-        LARGE_OUTPUT(1, Timestamps.END);
+        LARGE_OUTPUT(Timestamps.END);
 
-        private final int slotCount;
         private final long sliceNanos;
 
-        Kind(int slotCount, long sliceNanos) {
-            this.slotCount = slotCount;
+        Kind(long sliceNanos) {
             this.sliceNanos = sliceNanos;
         }
     }
 
     /** The right to run one step. */
-    final class Slot {
+    public final class Slot {
         private boolean isReleased;
 
         /** Runs {@code work} on a worker, and releases the slot.  */
-        <T> CompletableFuture<T> runOnWorker(Supplier<T> work) {
+        public <T> CompletableFuture<T> runOnWorker(Supplier<T> work) {
             Scheduler.Timer timer = scheduler.schedule(kind.sliceNanos, this::release);
             CompletableFuture<T> result = scheduler.runOnWorker(kind == Kind.BACKGROUND, work);
             Runnable endListener = () -> {
@@ -49,7 +47,7 @@ public final class WorkerSlots {
             return result;
         }
 
-        void release() {
+        public void release() {
             if (!isReleased) {
                 isReleased = true;
                 freeCount++;
@@ -70,14 +68,14 @@ public final class WorkerSlots {
     private int freeCount;
     private long nextSequence;
 
-    WorkerSlots(Scheduler scheduler, Kind kind) {
+    WorkerSlots(Scheduler scheduler, Kind kind, int slotCount) {
         this.scheduler = scheduler;
         this.kind = kind;
-        freeCount = kind.slotCount;
+        freeCount = slotCount;
     }
 
     /** Passes a slot to {@code user}, who must release it. Waiters are served in ascending {@code order}. */
-    void acquire(long order, Consumer<Slot> user) {
+    public void acquire(long order, Consumer<Slot> user) {
         waiters.add(new Waiter(order, nextSequence++, user));
         grantSlots();
     }

@@ -118,7 +118,8 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
                 deliveredByTick.get(tick).or(readStreams);
             }
         }
-        lanes.recordStep(lane, plan.absentStreams(), plan.limit(), nowNanos);
+        lane.beginStep(plan);
+        lanes.recordStep(lane, plan.limit(), nowNanos);
     }
 
     @Override

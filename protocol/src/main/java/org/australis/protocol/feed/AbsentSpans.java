@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 
 /**
@@ -63,6 +64,12 @@ public record AbsentSpans(List<Part> parts) {
     /** Describes input that is absent from {@code from} on, and that no stage has read yet. */
     public static AbsentSpans createOpenSpan(long from, long lookback) {
         return new AbsentSpans(List.of(new Part(NO_READER, from, Timestamps.END, lookback)));
+    }
+
+    /** Describes the {@code spans} that the fragment {@code fragmentName} has lacked. */
+    public static AbsentSpans createForReader(String fragmentName, List<Span> spans, long lookback) {
+        return mergeParts(
+                spans.stream().map(span -> new Part(computeReaderId(fragmentName), span.from(), span.to(), lookback)));
     }
 
     static int computeReaderId(String fragmentName) {

@@ -1,0 +1,71 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.UnaryOperator;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.OriginTimeline;
+
+/** The live input of a head, from its arrival until its deadline. A deadline counts from the moment at which the source sent it. */
+final class DeadlineQueue {
+    private record LiveSpan(BitSet streams, long from, long to, long originNanos) {}
+
+    private final OriginTimeline timeline;
+    private final List<LiveSpan> arrivals = new ArrayList<>();
+    private final PriorityQueue<LiveSpan> pendingSpans =
+            new PriorityQueue<>(Comparator.comparingLong(LiveSpan::originNanos));
+
+    DeadlineQueue(long deadlineNanos) {
+        timeline = new OriginTimeline(deadlineNanos);
+    }
+
+    /** Returns the origins of the input as of the last {@link #reportInput}. */
+    OriginTimeline getTimeline() {
+        return timeline;
+    }
+
+    void addLiveSpan(BitSet streams, long from, long to, long originNanos) {
+        arrivals.add(new LiveSpan(streams, from, to, originNanos));
+    }
+
+    /** Tells {@code lanes} which input has arrived, and which has become overdue, since the last call. */
+    void reportInput(LaneSet lanes, long nowNanos) {
+        // After a silence, the earlier origins must expire first, or the span between them and the new ones counts as
+        // live.
+        timeline.advanceClock(nowNanos);
+        for (LiveSpan span : arrivals) {
+            timeline.record(span.from(), span.to(), span.originNanos());
+            if (span.originNanos() > nowNanos - timeline.getDeadlineNanos()) {
+                lanes.recordLiveInput(span.streams(), span.to());
+            }
+            pendingSpans.add(span);
+        }
+        arrivals.clear();
+        timeline.advanceClock(nowNanos);
+        long stableFrontier = lanes.getStableLane().getFrontier();
+        while (!pendingSpans.isEmpty()
+                && (pendingSpans.element().to() <= stableFrontier || findNextDeadline() <= nowNanos)) {
+            LiveSpan span = pendingSpans.remove();
+            if (span.to() > stableFrontier) {
+                lanes.recordDeadline(span.streams(), span.from(), span.to());
+            }
+        }
+    }
+
+    /** Returns when {@link #reportInput} must be called again, or {@code Long.MAX_VALUE}. */
+    long findNextDeadline() {
+        return pendingSpans.isEmpty()
+                ? Long.MAX_VALUE
+                : Timestamps.add(pendingSpans.element().originNanos(), timeline.getDeadlineNanos());
+    }
+
+    void renumberStreams(UnaryOperator<BitSet> mapping) {
+        arrivals.addAll(pendingSpans);
+        pendingSpans.clear();
+        arrivals.replaceAll(
+                span -> new LiveSpan(mapping.apply(span.streams()), span.from(), span.to(), span.originNanos()));
+    }
+}

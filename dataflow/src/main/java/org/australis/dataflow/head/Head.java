@@ -1,0 +1,289 @@
+package org.australis.dataflow.head;
+
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.input.ScanReader;
+import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.dataflow.lane.LaneMemory;
+import org.australis.dataflow.stage.RestoredState;
+import org.australis.dataflow.stage.StableState;
+import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.stage.StageRun;
+import org.australis.engine.plan.OutputGrid;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a query with a single fragment: its SUnion, its scans and its stage. It derives the replica's status from the lanes. */
+final class Head implements StageRun, LaneMemory.Holder {
+    private static final Logger LOG = LoggerFactory.getLogger(Head.class);
+
+    private final HeadContext context;
+    private final DeployedQuery query;
+    private final StageOutput output;
+    private final MissingInput identity;
+    private final SUnion union;
+    private final LaneDriver driver;
+    private final LaneStates states;
+    private final LaneSet lanes;
+    private final Runnable tickListener;
+
+    /** The stable frontier of a restored state, which may be of any age, or {@code BEGINNING}. */
+    private final long restoredFrontier;
+
+    private long reportedLiveNanos;
+    private boolean isClosed;
+
+    Head(
+            HeadContext context,
+            DeployedQuery query,
+            FragmentProgram stage,
+            StableState state,
+            StageOutput output,
+            ScanErrorCounter scanErrors) {
+        this.context = context;
+        this.query = query;
+        this.output = output;
+        identity = stage.identity();
+        restoredFrontier = state.getOutputFrontier() > stage.start() ? state.getOutputFrontier() : Timestamps.BEGINNING;
+        HeadProgram program = state instanceof LaneState previous ? previous.getProgram() : compileScans(query, stage);
+        union = new SUnion(
+                context.input(),
+                query,
+                query.getStage(0).inputs().stream()
+                        .map(QueryPlan.StageInput::index)
+                        .toList(),
+                query.getEntry().stages().getFirst().deadlineNanos(),
+                context.ticker()::requestTick);
+        driver = new LaneDriver(
+                context, union, program, OutputGrid.find(query.getEntry().plan()), state, output, scanErrors);
+        states = driver.getStates();
+        lanes = states.getLanes();
+        tickListener = driver::updateLanes;
+    }
+
+    @Override
+    public void start() {
+        context.resources().memory().addHolder(this);
+        context.ticker().addListener(tickListener);
+        context.ticker().requestTick();
+    }
+
+    @Override
+    public void poll() {
+        driver.updateLanes();
+        if (isClosed) {
+            return;
+        }
+        List<MissingInput> stallCause = isOutputSuspended()
+                ? List.of(identity.withCause(MissingInput.Cause.ABSENT))
+                : union.getInputs().findStallCause(getStableState().getOutputFrontier());
+        if (stallCause != null) {
+            output.setStalledOn(stallCause);
+        }
+        output.getBroadcaster(0).setBusy(isOverloaded());
+        if (isInputTrimmedEverywhere()) {
+            output.onInputLost(union.getInputs().getReaders().stream()
+                    .mapToLong(ScanReader::findRetainedFrom)
+                    .reduce(Timestamps.BEGINNING, Math::max));
+        }
+    }
+
+    @Override
+    public boolean isOutdated() {
+        return union.isOutdated();
+    }
+
+    @Override
+    public boolean tryUpdateStreams() {
+        return driver.tryUpdateStreams();
+    }
+
+    /** The readers follow the catalog themselves, but the end of the output may have moved. */
+    @Override
+    public void updateProducers() {
+        context.ticker().requestTick();
+    }
+
+    @Override
+    public void reportCheckpoint(long cursor) {
+        union.getInputs().getReaders().forEach(reader -> reader.reportCheckpoint(0, 0, cursor));
+    }
+
+    @Override
+    public StableState getStableState() {
+        return states.getStableState();
+    }
+
+    @Override
+    public boolean isStepRunning() {
+        return driver.getExecutor().isRunning(states.getStableState().getProgram());
+    }
+
+    @Override
+    public void runWithStableState(Runnable task) {
+        driver.runWithStableState(task);
+    }
+
+    @Override
+    public void adoptState(long cursor, Supplier<@Nullable RestoredState> restorer) {
+        RestoredState state = restorer.get();
+        if (state != null) {
+            states.replaceStableState(compileScans(query, state.getProgram()), state);
+            context.ticker().requestTick();
+        }
+    }
+
+    /** Each head replays its own backlog. */
+    @Override
+    public @Nullable String findCopySource() {
+        return null;
+    }
+
+    @Override
+    public void endStandby() {}
+
+    @Override
+    public boolean isInputTrimmed() {
+        return isNeededInputRefused(ScanReader::isTrimmed);
+    }
+
+    @Override
+    public boolean isInputTrimmedEverywhere() {
+        return isNeededInputRefused(ScanReader::isTrimmedEverywhere);
+    }
+
+    @Override
+    public Status getStatus() {
+        if (lanes.getLanes().size() > 1) {
+            return new Status(
+                    driver.isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING,
+                    output.getFeeds().getFirst().getMissingAtLiveFrontier());
+        }
+        return isBehind()
+                ? new Status(
+                        FeedState.CORRECTING,
+                        List.of(identity.withSince(getStableState().getOutputFrontier())))
+                : new Status(FeedState.STABLE, List.of());
+    }
+
+    @Override
+    public boolean isBusy() {
+        return isOverloaded();
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        Lane lane = lanes.getForemostLane();
+        long originNanos = union.getTimeline().findOrigin(lane.getFrontier());
+        return !lane.isBetweenSteps()
+                && (lanes.hasOverdueInput(lane)
+                        || (originNanos != OriginTimeline.NO_ORIGIN
+                                && getNowNanos() - originNanos
+                                        > union.getTimeline().getDeadlineNanos() / 2));
+    }
+
+    @Override
+    public long takeBusyNanos() {
+        long previousNanos = reportedLiveNanos;
+        reportedLiveNanos = driver.getExecutor().getLiveNanos();
+        return reportedLiveNanos - previousNanos;
+    }
+
+    @Override
+    public StableState close() {
+        isClosed = true;
+        output.getBroadcaster(0).setBusy(false);
+        context.ticker().removeListener(tickListener);
+        context.resources().memory().removeHolder(this);
+        StableState state = driver.close();
+        union.getInputs().close();
+        return state;
+    }
+
+    @Override
+    public boolean isScan() {
+        return false;
+    }
+
+    @Override
+    public long getStableBytes() {
+        return getStableState().getStateBytes();
+    }
+
+    @Override
+    public long getTentativeBytes() {
+        return states.countTentativeBytes();
+    }
+
+    @Override
+    public long getSnapshotBytes() {
+        return 0;
+    }
+
+    @Override
+    public void discardTentativeState() {
+        LOG.warn(
+                "Discarding {} bytes of tentative state of {}: the node lacks memory",
+                getTentativeBytes(),
+                identity.fragment());
+        lanes.suspendForks(lanes.getForemostLane().getFrontier());
+        states.discardTentativeLanes();
+    }
+
+    @Override
+    public void failFragment(AustralisException error) {
+        output.onFailure(error);
+    }
+
+    /** Returns whether no output is produced although input arrives: a step outlasts the deadline, or a tentative one has failed. */
+    private boolean isOutputSuspended() {
+        return lanes.isOutputSuspended()
+                || driver.getExecutor()
+                                .getRunningNanos(
+                                        states.getState(lanes.getForemostLane()).getProgram())
+                        > union.getTimeline().getDeadlineNanos();
+    }
+
+    /** Returns whether the stable lane lacks evidence that its output is current. */
+    private boolean isBehind() {
+        long frontier = getStableState().getOutputFrontier();
+        return frontier != Timestamps.END
+                && driver.getNewestOutputOriginNanos()
+                        <= getNowNanos() - query.getEntry().maxDelayNanos()
+                && (frontier < union.getStableFrontier()
+                        || lanes.isStableLaneLate()
+                        || (frontier == restoredFrontier && frontier != Timestamps.BEGINNING));
+    }
+
+    private boolean isNeededInputRefused(BiPredicate<ScanReader, Long> isRefused) {
+        LaneState stable = states.getStableState();
+        List<ScanReader> readers = union.getInputs().getReaders();
+        return !isClosed
+                && stable.getLane().getState() == Lane.State.FETCHING
+                && IntStream.range(0, readers.size())
+                        .anyMatch(port -> isRefused.test(
+                                readers.get(port), stable.getOperators().getScanCursor(port)));
+    }
+
+    private long getNowNanos() {
+        return context.environment().clock().monotonicNanos();
+    }
+
+    private static HeadProgram compileScans(DeployedQuery query, FragmentProgram stage) {
+        return new HeadProgram(
+                stage,
+                query.getStage(0).inputs().stream()
+                        .map(scan -> query.compile(scan, stage.identity()))
+                        .toList());
+    }
+}

@@ -1,0 +1,44 @@
+package org.australis.dataflow.head;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.lane.FragmentProgram;
+
+/**
+ * A stage and the scan of each of its ports. All pipelines of one instance share mutable state, so they must not run concurrently.
+ * Instances are compared by identity.
+ */
+final class HeadProgram {
+    private final FragmentProgram stage;
+    private final List<FragmentProgram> scans;
+
+    HeadProgram(FragmentProgram stage, List<FragmentProgram> scans) {
+        this.stage = stage;
+        this.scans = scans;
+    }
+
+    FragmentProgram getStage() {
+        return stage;
+    }
+
+    List<FragmentProgram> getScans() {
+        return scans;
+    }
+
+    /** Returns an equal program that may run concurrently with this one. */
+    HeadProgram recompile() {
+        return new HeadProgram(
+                stage.recompile(),
+                scans.stream().map(FragmentProgram::recompile).toList());
+    }
+
+    /** Returns how far back the table rows of {@code port} can affect the output, or {@code Timestamps.END}. */
+    long getLookback(int port) {
+        return Timestamps.add(stage.lookback(), scans.get(port).lookback());
+    }
+
+    long getMaxLookback() {
+        return IntStream.range(0, scans.size()).mapToLong(this::getLookback).reduce(stage.lookback(), Math::max);
+    }
+}

@@ -1,0 +1,352 @@
+package org.australis.dataflow.head;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Futures;
+import org.australis.core.time.TimeGrid;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.lane.EncodedBucket;
+import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.stage.StableState;
+import org.australis.dataflow.stage.StageOutput;
+import org.australis.protocol.feed.MissingInput;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the lanes of one head through their {@link Lane.State states}: it plans their steps, reads the rows, has the steps run, and
+ * publishes their output.
+ */
+final class LaneDriver implements StepExecutor.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(LaneDriver.class);
+
+    /** A frontier that has stood still for this long is not about to advance. */
+    private static final long BLOCKED_NANOS = Timestamps.SECOND;
+
+    /** Each confirmation moves rows to the output log, so a long series is divided among tasks. */
+    private static final int MAX_CONFIRMATION_COUNT = 16;
+
+    private final HeadContext context;
+    private final Clock clock;
+    private final SUnion union;
+    private final StageOutput output;
+    private final ScanErrorCounter scanErrors;
+    private final StepExecutor executor;
+    private final LaneStates states;
+    private final LaneSet lanes;
+    private final StepPolicy policy;
+    private final OutputConfirmer confirmer;
+
+    /** While there are any, the stable lane warms up instead of skipping confirmed output. */
+    private final ArrayDeque<Runnable> stateWaiters = new ArrayDeque<>();
+
+    private long committedFrontier = Timestamps.BEGINNING;
+    private long lastCommitNanos;
+    private long newestOutputOriginNanos = OriginTimeline.NO_ORIGIN;
+    private boolean isClosed;
+
+    LaneDriver(
+            HeadContext context,
+            SUnion union,
+            HeadProgram program,
+            TimeGrid outputGrid,
+            StableState state,
+            StageOutput output,
+            ScanErrorCounter scanErrors) {
+        this.context = context;
+        this.union = union;
+        this.output = output;
+        this.scanErrors = scanErrors;
+        clock = context.environment().clock();
+        lastCommitNanos = clock.monotonicNanos();
+        executor = new StepExecutor(context.environment(), context.resources(), context.ticker(), this);
+        states = new LaneStates(union, program, state, context.resources().memory(), executor, clock.monotonicNanos());
+        lanes = states.getLanes();
+        policy = new StepPolicy(context.environment(), lanes, union.getTimeline(), outputGrid);
+        confirmer = new OutputConfirmer(states, union, output, scanErrors);
+    }
+
+    LaneStates getStates() {
+        return states;
+    }
+
+    StepExecutor getExecutor() {
+        return executor;
+    }
+
+    /** Returns when the input of the newest output was sent, or {@link OriginTimeline#NO_ORIGIN}. */
+    long getNewestOutputOriginNanos() {
+        return newestOutputOriginNanos;
+    }
+
+    /** Returns whether the stable lane has read all committed input, and none is about to commit. */
+    boolean isStableLaneBlocked() {
+        return lanes.getStableLane().isBetweenSteps()
+                && clock.monotonicNanos()
+                                - Math.max(
+                                        lastCommitNanos, lanes.getStableLane().getLastStepNanos())
+                        > BLOCKED_NANOS;
+    }
+
+    /** See {@link SUnion#tryUpdateStreams}. */
+    boolean tryUpdateStreams() {
+        // The plan of a step has the old stream indexes.
+        for (Lane lane : lanes.getLanes()) {
+            if (!states.getState(lane).isStepStarted()) {
+                states.getState(lane).endStep();
+            }
+        }
+        LaneStep stableStep = states.getStableState().getStep();
+        long stableReadEnd = Math.max(
+                lanes.getStableLane().getFrontier(), stableStep == null ? Timestamps.BEGINNING : stableStep.getEnd());
+        context.ticker().requestTick();
+        return union.tryUpdateStreams(lanes, stableReadEnd, confirmer.getConfirmable());
+    }
+
+    void runWithStableState(Runnable task) {
+        stateWaiters.add(task);
+        updateLanes();
+    }
+
+    /** Does all that the input and the time allow. */
+    void updateLanes() {
+        runGuarded(() -> {
+            long now = clock.monotonicNanos();
+            union.getDeadlines().reportInput(lanes, now);
+            context.ticker().requestTickAt(union.getDeadlines().findNextDeadline());
+            if (union.getStableFrontier() > committedFrontier) {
+                committedFrontier = union.getStableFrontier();
+                lastCommitNanos = now;
+            }
+            runStateWaiters();
+            confirmOutput();
+            while (!isClosed) {
+                lanes.getLanes().reversed().forEach(this::advanceLane);
+                if (isClosed || !lanes.tryForkLane(now)) {
+                    return;
+                }
+            }
+        });
+    }
+
+    /** Returns the stable state, which is discarded if a worker uses its program. */
+    StableState close() {
+        isClosed = true;
+        LaneState stable = states.getStableState();
+        stable.abandonStep();
+        if (executor.isRunning(stable.getProgram())) {
+            stable.discard();
+        }
+        executor.cancelSteps();
+        states.discardTentativeLanes();
+        stateWaiters.forEach(context.environment().scheduler()::execute);
+        stateWaiters.clear();
+        return stable;
+    }
+
+    @Override
+    public StepPriority findPriority(Lane lane) {
+        return policy.findPriority(lane);
+    }
+
+    @Override
+    public void prepareChunk(LaneStep step, boolean isBacklog) {
+        if (isBacklog) {
+            states.separateProgram(step.getState());
+        }
+        WorkMeter.Purpose purpose = step.getLane().equals(lanes.getForemostLane())
+                ? WorkMeter.Purpose.TENTATIVE
+                : WorkMeter.Purpose.REVISION;
+        context.resources()
+                .meter()
+                .recordStep(new WorkMeter.Step(
+                        step.getState().getProgram().getStage().name(),
+                        false,
+                        isStable(step.getLane()) ? WorkMeter.Purpose.STABLE : purpose,
+                        step.isWarmUp() || step.isStarted() ? step.getEnd() : step.getPosition(),
+                        step.getEnd(),
+                        step.getRowCount()));
+    }
+
+    @Override
+    public void onChunk(LaneStep step, LaneStep.Chunk chunk) {
+        runGuarded(() -> {
+            LaneState state = step.getState();
+            if (!isStable(step.getLane())) {
+                state.getProvenance()
+                        .recordStep(step.getProvenances(), step.getPlan().from(), step.getEnd());
+            }
+            EncodedBucket bucket = chunk.output();
+            if (bucket != null) {
+                publishOutput(state, bucket, chunk.errors());
+            }
+            if (!isClosed && chunk.boundary() == step.getEnd()) {
+                state.endStep();
+                lanes.recordStep(step.getLane(), step.getEnd(), clock.monotonicNanos());
+            }
+        });
+    }
+
+    /** Output over partial input can be far larger than the stable output, so its failure says nothing about that. */
+    @Override
+    public void onFailure(LaneStep step, RuntimeException error) {
+        if (isStable(step.getLane())) {
+            step.getState().discard();
+            failRun(error);
+            return;
+        }
+        LOG.warn(
+                "Discarding tentative output of {} before {}: {}",
+                step.getState().getProgram().getStage().name(),
+                Timestamps.format(step.getEnd()),
+                error.getMessage());
+        lanes.suspendForks(step.getEnd());
+        lanes.discardLane(step.getLane());
+    }
+
+    @Override
+    public void onIdle() {
+        updateLanes();
+    }
+
+    private void runStateWaiters() {
+        while (!isClosed
+                && !stateWaiters.isEmpty()
+                && states.getStableState().isUsable()
+                && !executor.isRunning(states.getStableState().getProgram())) {
+            stateWaiters.remove().run();
+        }
+    }
+
+    private boolean isWarmUpAwaited() {
+        return !stateWaiters.isEmpty() && !states.getStableState().isUsable();
+    }
+
+    private void confirmOutput() {
+        for (int count = 1; !isClosed && !isWarmUpAwaited() && confirmer.tryResolveNextSpan(); count++) {
+            if (count == MAX_CONFIRMATION_COUNT) {
+                context.ticker().requestTick();
+                return;
+            }
+        }
+    }
+
+    private void advanceLane(Lane lane) {
+        if (isClosed) {
+            return;
+        }
+        LaneState state = states.getState(lane);
+        if (lane.isBetweenSteps()) {
+            StepPlan plan = lanes.planStep(lane);
+            LaneStep fetchingStep = state.getStep();
+            if (fetchingStep != null
+                    && (plan == null
+                            || !StreamSets.isSubset(
+                                    plan.absentStreams(), fetchingStep.getPlan().absentStreams()))) {
+                state.endStep();
+            }
+            if (plan != null && state.getStep() == null) {
+                tryBeginStep(state, plan);
+            }
+        }
+        LaneStep step = state.getStep();
+        if (step != null && lane.getState() == Lane.State.RUNNABLE) {
+            executor.submitStep(step);
+        }
+    }
+
+    private void tryBeginStep(LaneState state, StepPlan plan) {
+        Lane lane = state.getLane();
+        long startNanos = policy.findStartNanos(lane, plan);
+        if (startNanos > clock.monotonicNanos()) {
+            context.ticker().requestTickAt(startNanos);
+            return;
+        }
+        List<MissingInput> label = isStable(lane) ? List.of() : labelStep(state, plan);
+        long limit = Math.min(
+                policy.findStepLimit(lane),
+                isStable(lane) ? findStableStepLimit() : state.getLabeler().getExpiry());
+        if (limit <= plan.from()) {
+            return;
+        }
+        StepPlan limitedPlan = plan.limitEnd(limit);
+        CompletableFuture<StepInput> read = union.getInputs()
+                .readRows(
+                        limitedPlan,
+                        state.getOperators(),
+                        isStable(lane),
+                        policy.findPriority(lane).isBacklog());
+        LaneStep step = new LaneStep(state, limitedPlan, label, read);
+        state.beginStep(step);
+        Futures.addCallbacks(
+                read,
+                input -> {
+                    if (!step.isAbandoned()) {
+                        step.recordInput(input);
+                        executor.submitStep(step);
+                    }
+                },
+                error -> {
+                    if (!step.isAbandoned()) {
+                        onFailure(step, error);
+                    }
+                });
+    }
+
+    /** Input that has not had the time to commit is not named. */
+    private List<MissingInput> labelStep(LaneState state, StepPlan plan) {
+        ScanInputs inputs = union.getInputs();
+        long dueFrontier = Math.min(plan.limit(), union.getTimeline().getOverdueFrontier());
+        return state.getLabeler()
+                .labelStep(
+                        state.getLane(),
+                        plan.absentStreams(),
+                        inputs.findUncommittedStreams(dueFrontier),
+                        inputs.getIndex());
+    }
+
+    /** The stable lane stops where output can be confirmed, unless the input is not about to commit up to its end. */
+    private long findStableStepLimit() {
+        boolean isCommitting = clock.monotonicNanos() - lastCommitNanos <= BLOCKED_NANOS;
+        long limit = confirmer.findConfirmableStart(isCommitting ? Timestamps.END : union.getStableFrontier());
+        return limit > lanes.getStableLane().getFrontier() || isWarmUpAwaited() ? limit : Timestamps.BEGINNING;
+    }
+
+    private void publishOutput(LaneState state, EncodedBucket bucket, ErrorCounts errors) {
+        long originNanos = union.getTimeline().findOrigin(bucket.bucket().from());
+        newestOutputOriginNanos = Math.max(newestOutputOriginNanos, originNanos);
+        if (isStable(state.getLane())) {
+            state.setErrorCount(state.getErrorCount() + errors.stageErrorCount());
+            scanErrors.recordErrors(bucket.bucket().to(), errors.scanErrorCount());
+            output.publishStable(bucket, originNanos);
+        } else {
+            confirmer.recordTentativeOutput(state, bucket, errors);
+            TentativePublisher.publishBucket(output, bucket, originNanos);
+        }
+    }
+
+    private boolean isStable(Lane lane) {
+        return lane.equals(lanes.getStableLane());
+    }
+
+    /** An error of one query must not end the tick of the others. */
+    private void runGuarded(Runnable task) {
+        try {
+            if (!isClosed) {
+                task.run();
+            }
+        } catch (UncheckedIOException | AustralisException exception) {
+            failRun(exception);
+        }
+    }
+
+    private void failRun(RuntimeException error) {
+        isClosed = true;
+        output.onFailure(error);
+    }
+}

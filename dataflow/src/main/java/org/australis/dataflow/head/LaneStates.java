@@ -1,0 +1,137 @@
+package org.australis.dataflow.head;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.lane.LaneMemory;
+import org.australis.dataflow.stage.StableState;
+import org.australis.engine.Pipeline;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The lanes of one head with their states. It forks and frees the states as the lane rule decides, within the node's memory. */
+final class LaneStates implements LaneSet.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(LaneStates.class);
+
+    private final LaneSet lanes;
+    private final LaneMemory memory;
+    private final StepExecutor executor;
+    private final Map<Lane, LaneState> statesByLane = new LinkedHashMap<>();
+
+    /** {@code state} belongs to {@code program}. */
+    LaneStates(
+            LaneInput input,
+            HeadProgram program,
+            StableState state,
+            LaneMemory memory,
+            StepExecutor executor,
+            long nowNanos) {
+        this.memory = memory;
+        this.executor = executor;
+        LaneOperators operators = createOperators(program, state);
+        lanes = new LaneSet(
+                input, program.getMaxLookback(), operators.findInputStart(), state.getOutputFrontier(), this, nowNanos);
+        statesByLane.put(lanes.getStableLane(), new LaneState(lanes.getStableLane(), operators, state.getErrorCount()));
+    }
+
+    LaneSet getLanes() {
+        return lanes;
+    }
+
+    LaneState getState(Lane lane) {
+        return Objects.requireNonNull(statesByLane.get(lane));
+    }
+
+    LaneState getStableState() {
+        return getState(lanes.getStableLane());
+    }
+
+    long countTentativeBytes() {
+        return lanes.getLanes().stream()
+                .skip(1)
+                .mapToLong(lane -> getState(lane).getExclusiveBytes())
+                .sum();
+    }
+
+    /** Continues the stable lane from a later {@code state}, which belongs to {@code program}. The lanes ahead of it stay. */
+    void replaceStableState(HeadProgram program, StableState state) {
+        getStableState().endStep();
+        LaneOperators operators = createOperators(program, state);
+        statesByLane.put(lanes.getStableLane(), new LaneState(lanes.getStableLane(), operators, state.getErrorCount()));
+        lanes.skipStableOutput(operators.findInputStart(), state.getOutputFrontier());
+    }
+
+    /** Moves the stable lane past confirmed output. Its state is discarded if a warm-up from empty state is shorter. */
+    void skipStableOutput(long frontier) {
+        LaneState stable = getStableState();
+        stable.endStep();
+        long cursor = stable.getLane().getCursor();
+        LaneOperators empty = LaneOperators.createEmpty(stable.getProgram(), frontier, Timestamps.BEGINNING);
+        if (empty.findInputStart() > cursor) {
+            cursor = empty.findInputStart();
+            stable.setOperators(empty);
+        }
+        lanes.skipStableOutput(cursor, frontier);
+    }
+
+    /** Makes {@code state} the only one of its program. */
+    void separateProgram(LaneState state) {
+        if (!state.isStepStarted()
+                && statesByLane.values().stream()
+                        .anyMatch(other ->
+                                !other.equals(state) && other.getProgram().equals(state.getProgram()))) {
+            state.getOperators().separateProgram();
+            state.measureOperators();
+        }
+    }
+
+    void discardTentativeLanes() {
+        lanes.getLanes().stream().skip(1).forEach(lanes::discardLane);
+    }
+
+    @Override
+    public boolean tryFork(Lane parent, Lane child, Fork fork) {
+        LaneState parentState = getState(parent);
+        LaneOperators operators = fork.startsEmpty()
+                ? LaneOperators.createEmpty(parentState.getProgram().recompile(), fork.outputFrom(), fork.start())
+                : tryForkOperators(parentState, fork);
+        if (operators != null) {
+            statesByLane.put(
+                    child,
+                    parent.equals(lanes.getStableLane())
+                            ? new LaneState(child, operators, 0)
+                            : parentState.createChild(child, operators));
+        }
+        return operators != null;
+    }
+
+    @Override
+    public void onDiscard(Lane lane) {
+        LaneState state = Objects.requireNonNull(statesByLane.remove(lane));
+        state.abandonStep();
+        state.discard();
+    }
+
+    /** A lane that does not fit counts as one that has failed. */
+    private @Nullable LaneOperators tryForkOperators(LaneState parent, Fork fork) {
+        if (parent.isStepStarted() || executor.isRunning(parent.getProgram())) {
+            return null;
+        }
+        LaneOperators operators = parent.getOperators();
+        if (memory.hasCapacityForLane(operators.measureStage(Pipeline::estimateForkBytes)
+                + operators.measureScans(Pipeline::estimateForkBytes))) {
+            return operators.createFork();
+        }
+        LOG.warn(
+                "Suspending tentative output of {}: the node lacks memory for a copy of its state",
+                parent.getProgram().getStage().name());
+        lanes.suspendForks(fork.dueEnd());
+        return null;
+    }
+
+    private static LaneOperators createOperators(HeadProgram program, StableState state) {
+        return new LaneOperators(program, state.getPipeline(), state.getCursor(), Timestamps.BEGINNING);
+    }
+}

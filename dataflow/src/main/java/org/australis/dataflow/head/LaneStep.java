@@ -1,0 +1,147 @@
+package org.australis.dataflow.head;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.australis.core.AustralisException;
+import org.australis.dataflow.input.Provenance;
+import org.australis.dataflow.lane.Bucket;
+import org.australis.dataflow.lane.EncodedBucket;
+import org.australis.engine.Pipeline;
+import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a lane, from the request for its rows to the last chunk of its output. */
+final class LaneStep {
+    /**
+     * A part of the step, which ends at {@code boundary}.
+     *
+     * @param output null during a warm-up
+     */
+    record Chunk(long boundary, @Nullable EncodedBucket output, ErrorCounts errors) {}
+
+    private final LaneState state;
+    private final StepPlan plan;
+    private final List<MissingInput> label;
+    private final boolean isWarmUp;
+
+    /** Null once the operators have the rows. */
+    private @Nullable CompletableFuture<StepInput> read;
+
+    private List<Provenance> provenances = List.of();
+    private long position;
+    private long to;
+    private int rowCount;
+
+    /** {@code label} is empty for a stable step. */
+    LaneStep(LaneState state, StepPlan plan, List<MissingInput> label, CompletableFuture<StepInput> read) {
+        this.state = state;
+        this.plan = plan;
+        this.label = label;
+        this.read = read;
+        isWarmUp = plan.from() < state.getLane().getFrontier();
+        position = plan.from();
+        to = plan.limit();
+    }
+
+    LaneState getState() {
+        return state;
+    }
+
+    Lane getLane() {
+        return state.getLane();
+    }
+
+    StepPlan getPlan() {
+        return plan;
+    }
+
+    /** Returns the start of the next chunk. */
+    long getPosition() {
+        return position;
+    }
+
+    long getEnd() {
+        return to;
+    }
+
+    /** Returns an estimate of the rows that the next chunk passes to the scans. */
+    int getRowCount() {
+        return isStarted() ? 0 : rowCount;
+    }
+
+    List<Provenance> getProvenances() {
+        return provenances;
+    }
+
+    boolean isWarmUp() {
+        return isWarmUp;
+    }
+
+    boolean isStarted() {
+        return read == null;
+    }
+
+    boolean isAbandoned() {
+        return !equals(state.getStep());
+    }
+
+    void cancelRead() {
+        if (read != null && !read.isDone()) {
+            read.cancel(false);
+        }
+    }
+
+    /** Records the result of the read. */
+    void recordInput(StepInput input) {
+        to = input.to();
+        rowCount = Math.clamp(input.countRows(), 0, Integer.MAX_VALUE);
+        provenances = input.listProvenances();
+        getLane().setState(Lane.State.RUNNABLE);
+    }
+
+    /** Returns the computation of the next chunk, for any thread. Its result is empty if it needs {@code allowsLargeOutput}. */
+    Supplier<Optional<Chunk>> beginChunk(boolean allowsLargeOutput) {
+        LaneOperators operators = state.getOperators();
+        StepInput input = read == null ? null : read.resultNow();
+        long from = position;
+        read = null;
+        getLane().setState(Lane.State.RUNNING);
+        operators.createPipelines();
+        return () -> {
+            if (input != null) {
+                input.passRows(operators);
+            }
+            try {
+                return computeChunk(operators, from, allowsLargeOutput);
+            } catch (StackOverflowError | LinkageError error) {
+                // These come from the query's expressions, and leave everything outside the pipelines intact.
+                throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
+            }
+        };
+    }
+
+    /** Records that the computation of {@link #beginChunk} has reached {@code boundary}. */
+    void endChunk(long boundary) {
+        position = boundary;
+        getLane().setState(Lane.State.RUNNABLE);
+        state.measureOperators();
+    }
+
+    private Optional<Chunk> computeChunk(LaneOperators operators, long from, boolean allowsLargeOutput) {
+        long scanErrorCount = operators.measureScans(Pipeline::getErrorCount);
+        long stageErrorCount = operators.measureStage(Pipeline::getErrorCount);
+        return Optional.ofNullable(operators.computeChunk(to, allowsLargeOutput))
+                .map(chunk -> new Chunk(
+                        chunk.boundary(),
+                        isWarmUp
+                                ? null
+                                : EncodedBucket.encode(
+                                        new Bucket(from, chunk.boundary(), chunk.rows(), label),
+                                        operators.getProgram().getStage()),
+                        new ErrorCounts(
+                                operators.measureScans(Pipeline::getErrorCount) - scanErrorCount,
+                                operators.measureStage(Pipeline::getErrorCount) - stageErrorCount)));
+    }
+}

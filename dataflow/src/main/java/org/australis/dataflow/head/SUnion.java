@@ -1,0 +1,119 @@
+package org.australis.dataflow.head;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.australis.catalog.metadata.QueryStreams;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.input.InputProvider;
+import org.australis.dataflow.input.ScanReader;
+
+/**
+ * The only serializing input operator of a chain. It reduces the source streams of all scans to the frontiers, the coverage and the
+ * deadlines by which the lanes step. Rows need no order inside a step, because operators do not depend on it.
+ */
+final class SUnion implements LaneInput, ScanReader.Listener {
+    private final InputProvider provider;
+    private final DeployedQuery query;
+    private final List<Integer> scansByPort;
+    private final DeadlineQueue deadlines;
+    private final Runnable changeListener;
+    private ScanInputs inputs;
+
+    SUnion(
+            InputProvider provider,
+            DeployedQuery query,
+            List<Integer> scansByPort,
+            long deadlineNanos,
+            Runnable changeListener) {
+        this.provider = provider;
+        this.query = query;
+        this.scansByPort = scansByPort;
+        this.changeListener = changeListener;
+        deadlines = new DeadlineQueue(deadlineNanos);
+        inputs = new ScanInputs(provider, query, scansByPort, this);
+    }
+
+    ScanInputs getInputs() {
+        return inputs;
+    }
+
+    DeadlineQueue getDeadlines() {
+        return deadlines;
+    }
+
+    OriginTimeline getTimeline() {
+        return deadlines.getTimeline();
+    }
+
+    /** Returns whether the catalog has resolved a fence since the readers were opened. */
+    boolean isOutdated() {
+        return !query.isCurrent(inputs.getStreams());
+    }
+
+    /**
+     * Continues {@code lanes} at the catalog's version of the streams. Returns false, and changes nothing, unless that only adds
+     * streams that start at or after {@code stableReadEnd}.
+     */
+    boolean tryUpdateStreams(LaneSet lanes, long stableReadEnd, ConfirmableOutput confirmable) {
+        QueryStreams known = inputs.getStreams();
+        QueryStreams listed = query.getStreams();
+        if (known.awaitsFirstStream()
+                || listed.awaitsFirstStream()
+                || !scansByPort.stream()
+                        .allMatch(scan -> Set.copyOf(listed.scans().get(scan).streams())
+                                .containsAll(known.scans().get(scan).streams()))) {
+            return false;
+        }
+        ScanInputs newInputs = new ScanInputs(provider, query, scansByPort, this);
+        StreamIndex previousIndex = inputs.getIndex();
+        NavigableMap<Long, BitSet> addedByStart = newInputs.getIndex().groupAddedStreams(previousIndex);
+        if (addedByStart.lowerKey(stableReadEnd) != null) {
+            newInputs.close();
+            return false;
+        }
+        inputs.close();
+        inputs = newInputs;
+        UnaryOperator<BitSet> mapping = indexes -> newInputs.getIndex().convertFromPrevious(previousIndex, indexes);
+        deadlines.renumberStreams(mapping);
+        lanes.renumberStreams(mapping);
+        addedByStart.forEach((start, added) -> {
+            lanes.getLanes().forEach(lane -> lane.addStreams(added, start));
+            confirmable.discardAfter(start);
+        });
+        return true;
+    }
+
+    @Override
+    public BitSet getStreams() {
+        return inputs.getIndex().getStreams();
+    }
+
+    @Override
+    public long getStableFrontier() {
+        return Math.min(inputs.findCommittedFrontier(), query.findOutputEnd());
+    }
+
+    @Override
+    public long getLiveFrontier() {
+        return getTimeline().getLiveFrontier();
+    }
+
+    @Override
+    public Coverage findCoverage(long from, long limit) {
+        return inputs.findCoverage(from, limit);
+    }
+
+    @Override
+    public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
+        deadlines.addLiveSpan(streams, from, to, originNanos);
+    }
+
+    @Override
+    public void onChange() {
+        changeListener.run();
+    }
+}

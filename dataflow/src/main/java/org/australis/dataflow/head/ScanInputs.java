@@ -1,0 +1,180 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.metadata.QueryStreams;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.input.InputCoverage;
+import org.australis.dataflow.input.InputProvider;
+import org.australis.dataflow.input.InputRows;
+import org.australis.dataflow.input.ScanReader;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.jspecify.annotations.Nullable;
+
+/** The readers of a head's scans at one membership version, with their streams in one {@link StreamIndex}. */
+final class ScanInputs {
+    private final QueryStreams streams;
+    private final List<ScanReader> readers = new ArrayList<>();
+
+    /** The versions of a temporal join produce no output by themselves, so they start no deadline and end no stall. */
+    private final BitSet versionPorts = new BitSet();
+
+    private final StreamIndex index;
+
+    /** {@code listener} gets the indexes of {@link #getIndex}. */
+    ScanInputs(InputProvider provider, DeployedQuery query, List<Integer> scansByPort, ScanReader.Listener listener) {
+        streams = query.getStreams();
+        for (int scan : scansByPort) {
+            int port = readers.size();
+            versionPorts.set(port, query.getEntry().plan().readsVersions(new QueryPlan.StageInput(true, scan)));
+            readers.add(provider.openReader(query, scan, new ScanReader.Listener() {
+                @Override
+                public void onLiveSpan(BitSet tableStreams, long from, long to, long originNanos) {
+                    if (!versionPorts.get(port)) {
+                        listener.onLiveSpan(getIndex().convertFromTable(port, tableStreams), from, to, originNanos);
+                    }
+                    listener.onChange();
+                }
+
+                @Override
+                public void onChange() {
+                    listener.onChange();
+                }
+            }));
+        }
+        index = new StreamIndex(
+                query, scansByPort, readers.stream().map(ScanReader::getStreams).toList());
+    }
+
+    QueryStreams getStreams() {
+        return streams;
+    }
+
+    StreamIndex getIndex() {
+        return index;
+    }
+
+    /** Returns the reader of each port. */
+    List<ScanReader> getReaders() {
+        return readers;
+    }
+
+    /** Returns the time before which all known streams are committed, and no unknown one can have rows. */
+    long findCommittedFrontier() {
+        long frontier = index.getFirstStreams().isEmpty() ? Timestamps.END : Timestamps.BEGINNING;
+        for (ScanReader reader : readers) {
+            frontier = Math.min(frontier, reader.getStableFrontier());
+        }
+        return frontier;
+    }
+
+    /** See {@link LaneInput#findCoverage}. */
+    LaneInput.Coverage findCoverage(long from, long limit) {
+        long to = limit;
+        BitSet unbuffered = StreamSets.EMPTY;
+        BitSet unavailable = index.getFirstStreams();
+        for (int port = 0; port < readers.size(); port++) {
+            ScanReader reader = readers.get(port);
+            InputCoverage coverage = reader.findCoverage(from, to);
+            to = coverage.to();
+            BitSet lacking = StreamSets.computeDifference(reader.getStreams(), coverage.buffered());
+            unbuffered = StreamSets.computeUnion(unbuffered, index.convertFromTable(port, lacking));
+            unavailable = StreamSets.computeUnion(
+                    unavailable,
+                    index.convertFromTable(port, StreamSets.computeDifference(lacking, coverage.fetchable())));
+            for (Map.Entry<String, Long> stableLimit : reader.getStableLimits().entrySet()) {
+                if (stableLimit.getValue() > from) {
+                    to = Math.min(to, stableLimit.getValue());
+                } else {
+                    unavailable =
+                            StreamSets.computeUnion(unavailable, index.getUnknownStreams(port, stableLimit.getKey()));
+                }
+            }
+        }
+        return new LaneInput.Coverage(to, StreamSets.computeUnion(unbuffered, unavailable), unavailable);
+    }
+
+    /** Returns the streams that are not committed up to {@code time}. */
+    BitSet findUncommittedStreams(long time) {
+        BitSet uncommitted = StreamSets.EMPTY;
+        for (int port = 0; port < readers.size(); port++) {
+            uncommitted = StreamSets.computeUnion(
+                    uncommitted, index.convertFromTable(port, readers.get(port).findUncommittedStreams(time)));
+        }
+        return uncommitted;
+    }
+
+    /**
+     * Reads the rows of {@code plan} as {@link ScanReader#read} does. Cancelling the future cancels the fetches.
+     *
+     * @param operators each of their scans is read from its own cursor on
+     */
+    CompletableFuture<StepInput> readRows(
+            StepPlan plan, LaneOperators operators, boolean isCommittedOnly, boolean isBacklog) {
+        Map<Integer, CompletableFuture<InputRows>> readsByPort = new TreeMap<>();
+        for (int port = 0; port < readers.size(); port++) {
+            ScanReader reader = readers.get(port);
+            long from = Math.max(plan.from(), operators.getScanCursor(port));
+            if (from < plan.limit()) {
+                readsByPort.put(
+                        port,
+                        reader.read(
+                                from,
+                                plan.limit(),
+                                StreamSets.computeDifference(
+                                        reader.getStreams(), index.convertToTable(port, plan.absentStreams())),
+                                isCommittedOnly,
+                                isBacklog,
+                                Math.ceilDiv(operators.getProgram().getStage().stepRowCount(), readers.size())));
+            }
+        }
+        CompletableFuture<StepInput> result = Futures.collectAll(List.copyOf(readsByPort.values()))
+                .thenApply(reads -> {
+                    Map<Integer, InputRows> rowsByPort = new TreeMap<>();
+                    readsByPort.forEach((port, read) -> rowsByPort.put(port, read.resultNow()));
+                    return new StepInput(
+                            reads.stream().mapToLong(InputRows::to).reduce(plan.limit(), Math::min), rowsByPort);
+                });
+        if (!result.isDone()) {
+            Futures.addCallbacks(result, _ -> {}, _ -> readsByPort.values().forEach(read -> read.cancel(false)));
+        }
+        return result;
+    }
+
+    /** Returns why no input arrives, an empty list if some does, or null while that is not known. */
+    @Nullable
+    List<MissingInput> findStallCause(long since) {
+        boolean isKnown = true;
+        List<MissingInput> causes = new ArrayList<>();
+        for (int port = 0; port < readers.size(); port++) {
+            if (!versionPorts.get(port) && readers.get(port).getStableFrontier() != Timestamps.END) {
+                List<MissingInput> cause = readers.get(port).findStallCause();
+                if (cause == null) {
+                    isKnown = false;
+                } else if (cause.isEmpty()) {
+                    return cause;
+                } else {
+                    causes.addAll(cause);
+                }
+            }
+        }
+        for (StreamIndex.Site site : index.getStreamsBySite().keySet()) {
+            if (site.region().isEmpty()) {
+                causes.add(new MissingInput(MissingInput.Cause.ABSENT, site.table(), "", List.of(), "", since));
+            }
+        }
+        return isKnown ? MissingInputs.merge(causes) : null;
+    }
+
+    void close() {
+        readers.forEach(ScanReader::close);
+    }
+}

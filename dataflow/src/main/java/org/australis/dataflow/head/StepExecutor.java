@@ -1,0 +1,244 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.lane.StepCostEstimator;
+import org.australis.dataflow.lane.StepResources;
+import org.australis.dataflow.lane.WorkerSlots;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets the runnable steps of one head their threads. Two steps of one {@link HeadProgram} never run at once, and a step over backlog
+ * has a program of its own, so no live step waits for a thread of low priority. A short step runs on the event loop, since waking a
+ * worker would cost more, until the steps of the node have used up the loop's share of the tick.
+ */
+final class StepExecutor {
+    /** The owner of the lanes. All calls are on the event loop. */
+    interface Listener {
+        StepPriority findPriority(Lane lane);
+
+        /** Precedes each chunk. It must leave a lane that reads backlog as the only one of its program. */
+        void prepareChunk(LaneStep step, boolean isBacklog);
+
+        void onChunk(LaneStep step, LaneStep.Chunk chunk);
+
+        /** The operators have thrown. */
+        void onFailure(LaneStep step, RuntimeException error);
+
+        /** A program may have become idle. */
+        void onIdle();
+    }
+
+    private record Result(Optional<LaneStep.Chunk> chunk, long durationNanos) {}
+
+    /** A step's request for a thread. A later request of the same step replaces it. */
+    private static final class Request {
+        final LaneStep step;
+        final StepPriority priority;
+
+        Request(LaneStep step, StepPriority priority) {
+            this.step = step;
+            this.priority = priority;
+        }
+    }
+
+    private final Clock clock;
+    private final Scheduler scheduler;
+    private final StepResources resources;
+    private final HeadTicker ticker;
+    private final Listener listener;
+    private final StepCostEstimator liveCost = new StepCostEstimator();
+    private final StepCostEstimator backlogCost = new StepCostEstimator();
+    private final Map<LaneStep, Request> requests = new HashMap<>();
+    private final Map<HeadProgram, LaneOperators> runningOperators = new LinkedHashMap<>();
+    private final Map<HeadProgram, Long> startNanosByProgram = new HashMap<>();
+
+    /** The continuations of the requests that have found their program running. */
+    private final List<Runnable> programWaiters = new ArrayList<>();
+
+    private long liveNanos;
+
+    StepExecutor(Environment environment, StepResources resources, HeadTicker ticker, Listener listener) {
+        clock = environment.clock();
+        scheduler = environment.scheduler();
+        this.resources = resources;
+        this.ticker = ticker;
+        this.listener = listener;
+    }
+
+    /** Returns whether a worker uses {@code program}. None of its pipelines may be read or forked meanwhile. */
+    boolean isRunning(HeadProgram program) {
+        return runningOperators.containsKey(program);
+    }
+
+    /** Returns for how long {@code program} has been running, or 0. */
+    long getRunningNanos(HeadProgram program) {
+        long now = clock.monotonicNanos();
+        return now - startNanosByProgram.getOrDefault(program, now);
+    }
+
+    /** Returns the total duration of the steps over recent input. */
+    long getLiveNanos() {
+        return liveNanos;
+    }
+
+    /** Requests a thread for the next chunk of a runnable step. A repeated call only raises the priority of a step over backlog. */
+    void submitStep(LaneStep step) {
+        Request previous = requests.get(step);
+        if (previous != null && !previous.priority.isBacklog()) {
+            return;
+        }
+        Request request = new Request(step, listener.findPriority(step.getLane()));
+        if (previous == null || !request.priority.isBacklog()) {
+            requests.put(step, request);
+            requestTurn(request);
+        }
+    }
+
+    /** Makes the running steps end soon. Their operators are then unusable. */
+    void cancelSteps() {
+        runningOperators.values().forEach(LaneOperators::cancel);
+    }
+
+    private void requestTurn(Request request) {
+        long order = request.priority.order();
+        if (request.priority.isBacklog()) {
+            resources
+                    .backgroundSlots()
+                    .acquire(order, slot -> scheduler.executeInBackground(order, () -> runTurn(request, slot)));
+        } else {
+            scheduler.executeComputation(order - clock.monotonicNanos(), () -> runTurn(request, null));
+        }
+    }
+
+    private void runTurn(Request request, WorkerSlots.@Nullable Slot backlogSlot) {
+        LaneStep step = request.step;
+        if (!checkRequest(request, backlogSlot, () -> requestTurn(request))) {
+            return;
+        }
+        try {
+            listener.prepareChunk(step, request.priority.isBacklog());
+        } catch (RuntimeException exception) {
+            releaseSlot(backlogSlot);
+            requests.remove(step);
+            listener.onFailure(step, exception);
+            return;
+        }
+        long estimatedNanos = getCost(request).estimateNanos(step.getRowCount());
+        if (scheduler.canRunOnLoop(Timestamps.add(estimatedNanos, ticker.getLoopStepNanos()))) {
+            releaseSlot(backlogSlot);
+            runOnLoop(request);
+        } else if (backlogSlot != null) {
+            runOnWorker(request, backlogSlot, false);
+        } else {
+            requestWorker(request, false);
+        }
+    }
+
+    private void requestWorker(Request request, boolean allowsLargeOutput) {
+        WorkerSlots slots = allowsLargeOutput ? resources.largeOutputSlots() : resources.liveSlots();
+        slots.acquire(allowsLargeOutput ? clock.monotonicNanos() : request.priority.order(), slot -> {
+            if (checkRequest(request, slot, () -> requestWorker(request, allowsLargeOutput))) {
+                runOnWorker(request, slot, allowsLargeOutput);
+            }
+        });
+    }
+
+    /** Returns whether the step can run now. Otherwise it releases {@code slot}, and runs {@code retry} when there is a chance. */
+    private boolean checkRequest(Request request, WorkerSlots.@Nullable Slot slot, Runnable retry) {
+        if (request.step.isAbandoned()) {
+            requests.remove(request.step);
+        } else if (request.equals(requests.get(request.step))) {
+            if (!isRunning(request.step.getState().getProgram())) {
+                return true;
+            }
+            programWaiters.add(retry);
+        }
+        releaseSlot(slot);
+        return false;
+    }
+
+    private void runOnLoop(Request request) {
+        int rowCount = request.step.getRowCount();
+        long startNanos = clock.monotonicNanos();
+        finishChunk(request, rowCount, beginChunk(request, false));
+        ticker.recordLoopStep(clock.monotonicNanos() - startNanos);
+    }
+
+    private void runOnWorker(Request request, WorkerSlots.Slot slot, boolean allowsLargeOutput) {
+        int rowCount = request.step.getRowCount();
+        HeadProgram program = request.step.getState().getProgram();
+        runningOperators.put(program, request.step.getState().getOperators());
+        startNanosByProgram.put(program, clock.monotonicNanos());
+        Consumer<Supplier<Result>> finisher = outcome -> {
+            runningOperators.remove(program);
+            startNanosByProgram.remove(program);
+            finishChunk(request, rowCount, outcome);
+            List<Runnable> waiters = List.copyOf(programWaiters);
+            programWaiters.clear();
+            waiters.forEach(Runnable::run);
+        };
+        Futures.addCallbacks(
+                slot.runOnWorker(beginChunk(request, allowsLargeOutput)),
+                result -> finisher.accept(() -> result),
+                error -> finisher.accept(() -> {
+                    throw error;
+                }));
+    }
+
+    private Supplier<Result> beginChunk(Request request, boolean allowsLargeOutput) {
+        requests.remove(request.step);
+        Supplier<Optional<LaneStep.Chunk>> computation = request.step.beginChunk(allowsLargeOutput);
+        return () -> {
+            long startNanos = clock.monotonicNanos();
+            return new Result(computation.get(), clock.monotonicNanos() - startNanos);
+        };
+    }
+
+    private void finishChunk(Request request, int rowCount, Supplier<Result> outcome) {
+        LaneStep step = request.step;
+        Result result = step.isAbandoned() ? null : resolveOutcome(step, outcome);
+        if (result != null && result.chunk().isEmpty()) {
+            step.endChunk(step.getPosition());
+            requests.put(step, request);
+            requestWorker(request, true);
+        } else if (result != null) {
+            getCost(request).recordStep(rowCount, result.durationNanos());
+            liveNanos += request.priority.isBacklog() ? 0 : result.durationNanos();
+            LaneStep.Chunk chunk = result.chunk().orElseThrow();
+            step.endChunk(chunk.boundary());
+            listener.onChunk(step, chunk);
+        }
+        listener.onIdle();
+    }
+
+    private @Nullable Result resolveOutcome(LaneStep step, Supplier<Result> outcome) {
+        try {
+            return outcome.get();
+        } catch (RuntimeException exception) {
+            listener.onFailure(step, exception);
+            return null;
+        }
+    }
+
+    private StepCostEstimator getCost(Request request) {
+        return request.priority.isBacklog() ? backlogCost : liveCost;
+    }
+
+    private static void releaseSlot(WorkerSlots.@Nullable Slot slot) {
+        if (slot != null) {
+            slot.release();
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package org.australis.dataflow.head;
+
+import java.util.List;
+import java.util.Map;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.InputRows;
+import org.australis.dataflow.input.Provenance;
+
+/**
+ * The table rows of one step, which ends at {@code to}.
+ *
+ * @param rowsByPort has no entry for a scan that begins after the step. The rows of a port may reach beyond {@code to}.
+ */
+record StepInput(long to, Map<Integer, InputRows> rowsByPort) {
+    /** Returns an estimate. */
+    long countRows() {
+        long rowCount = 0;
+        for (InputRows rows : rowsByPort.values()) {
+            rowCount += rows.rowCount();
+        }
+        return rowCount;
+    }
+
+    List<Provenance> listProvenances() {
+        return rowsByPort.values().stream().map(InputRows::provenance).toList();
+    }
+
+    /** Decodes the rows. Any thread may call it. */
+    void passRows(LaneOperators operators) {
+        rowsByPort.forEach((port, rows) -> {
+            List<Batch> batches = rows.batches().get();
+            operators.acceptRows(
+                    port,
+                    rows.to() <= to
+                            ? batches
+                            : batches.stream()
+                                    .map(batch -> batch.slice(Timestamps.BEGINNING, to))
+                                    .toList());
+        });
+    }
+}

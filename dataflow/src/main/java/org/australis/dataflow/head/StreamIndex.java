@@ -1,0 +1,135 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.dataflow.deployment.DeployedQuery;
+
+/**
+ * Numbers the streams of all ports of a head, at one membership version. A port's streams keep the order of their table. Further
+ * indexes stand for streams that are not known yet: those of a region beyond a fence, and the first one of a table.
+ */
+final class StreamIndex {
+    /**
+     * The streams that a label names together.
+     *
+     * @param region empty for the first stream of a table
+     * @param name empty for unknown streams
+     */
+    record Site(int port, String table, String region, String name) {}
+
+    private final List<List<TableEntry.Stream>> tableStreamsByPort = new ArrayList<>();
+    private final Map<Site, BitSet> streamsBySite = new LinkedHashMap<>();
+    private final List<String> tables = new ArrayList<>();
+    private final BitSet streams = new BitSet();
+    private final BitSet firstStreams = new BitSet();
+
+    /** The first index of each port, and then that of the unknown streams, in 64-bit words. */
+    private final int[] wordOffsets;
+
+    /** {@code scansByPort} has indexes into the plan's scans, and {@code streamsByPort} into their tables' streams. */
+    StreamIndex(DeployedQuery query, List<Integer> scansByPort, List<BitSet> streamsByPort) {
+        int portCount = scansByPort.size();
+        wordOffsets = new int[portCount + 1];
+        for (int port = 0; port < portCount; port++) {
+            tables.add(query.getScan(scansByPort.get(port)).table());
+            tableStreamsByPort.add(query.getTable(scansByPort.get(port)).streams());
+            wordOffsets[port + 1] = wordOffsets[port]
+                    + Math.ceilDiv(tableStreamsByPort.get(port).size(), Long.SIZE);
+        }
+        int nextIndex = wordOffsets[portCount] * Long.SIZE;
+        for (int port = 0; port < portCount; port++) {
+            for (int tableIndex : streamsByPort.get(port).stream().toArray()) {
+                TableEntry.Stream stream = tableStreamsByPort.get(port).get(tableIndex);
+                addStream(
+                        createSite(port, stream.region(), stream.getSiteOrName()),
+                        wordOffsets[port] * Long.SIZE + tableIndex);
+                if (getUnknownStreams(port, stream.region()).isEmpty()) {
+                    addStream(createSite(port, stream.region(), ""), nextIndex++);
+                }
+            }
+            if (query.getStreams().scans().get(scansByPort.get(port)).awaitsFirstStream()) {
+                firstStreams.set(nextIndex);
+                addStream(createSite(port, "", ""), nextIndex++);
+            }
+        }
+    }
+
+    BitSet getStreams() {
+        return streams;
+    }
+
+    Map<Site, BitSet> getStreamsBySite() {
+        return streamsBySite;
+    }
+
+    /** Returns the indexes of the streams that must be created before any output is stable. */
+    BitSet getFirstStreams() {
+        return firstStreams;
+    }
+
+    BitSet getUnknownStreams(int port, String region) {
+        return streamsBySite.getOrDefault(createSite(port, region, ""), StreamSets.EMPTY);
+    }
+
+    /** Converts indexes into the streams of the table of {@code port}. */
+    BitSet convertFromTable(int port, BitSet tableStreams) {
+        if (wordOffsets[port] == 0 || tableStreams.isEmpty()) {
+            return tableStreams;
+        }
+        long[] words = tableStreams.toLongArray();
+        long[] shiftedWords = new long[wordOffsets[port] + words.length];
+        System.arraycopy(words, 0, shiftedWords, wordOffsets[port], words.length);
+        return BitSet.valueOf(shiftedWords);
+    }
+
+    /** The inverse of {@link #convertFromTable}. It omits the streams of other ports. */
+    BitSet convertToTable(int port, BitSet indexes) {
+        return indexes.isEmpty()
+                ? indexes
+                : indexes.get(wordOffsets[port] * Long.SIZE, wordOffsets[port + 1] * Long.SIZE);
+    }
+
+    /** Converts indexes of {@code previous}, which has a subset of the streams. */
+    BitSet convertFromPrevious(StreamIndex previous, BitSet indexes) {
+        BitSet result = new BitSet();
+        for (int port = 0; port < tables.size(); port++) {
+            result.or(convertFromTable(port, previous.convertToTable(port, indexes)));
+        }
+        previous.streamsBySite.forEach((site, siteStreams) -> {
+            if (site.name().isEmpty() && siteStreams.intersects(indexes)) {
+                result.or(getUnknownStreams(site.port(), site.region()));
+            }
+        });
+        return result;
+    }
+
+    /** Returns the known streams that {@code previous} lacks, by their start. */
+    NavigableMap<Long, BitSet> groupAddedStreams(StreamIndex previous) {
+        BitSet added = StreamSets.computeDifference(streams, convertFromPrevious(previous, previous.streams));
+        NavigableMap<Long, BitSet> streamsByStart = new TreeMap<>();
+        for (int port = 0; port < tables.size(); port++) {
+            for (int tableIndex : convertToTable(port, added).stream().toArray()) {
+                streamsByStart
+                        .computeIfAbsent(
+                                tableStreamsByPort.get(port).get(tableIndex).start(), _ -> new BitSet())
+                        .set(wordOffsets[port] * Long.SIZE + tableIndex);
+            }
+        }
+        return streamsByStart;
+    }
+
+    private Site createSite(int port, String region, String name) {
+        return new Site(port, tables.get(port), region, name);
+    }
+
+    private void addStream(Site site, int index) {
+        streamsBySite.computeIfAbsent(site, _ -> new BitSet()).set(index);
+        streams.set(index);
+    }
+}

@@ -1,0 +1,273 @@
+package org.australis.dataflow.head;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.batch.RowOrder;
+import org.australis.core.io.Capacities;
+import org.australis.core.io.Environment;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
+import org.australis.core.time.TimeGrid;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.exchange.LiveBroadcaster;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.lane.EncodedBucket;
+import org.australis.dataflow.lane.StepResources;
+import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.stage.RestoredState;
+import org.australis.dataflow.stage.StageOutput;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.testkit.SimulatedWorld;
+import org.jspecify.annotations.Nullable;
+
+/** The lanes of a query that counts the rows of the sites a and b in each second, in virtual time. Event time begins at 0. */
+final class HeadFixture implements StageOutput {
+    static final long TICK = SECOND / 10;
+    static final long DEADLINE_NANOS = 2 * SECOND;
+
+    private static final Schema SCHEMA = Schema.of(new Field("ts", DataType.TIMESTAMP));
+
+    /** A catalog that never changes. */
+    private record FixedCatalog(TableEntry table) implements Catalog, CatalogSnapshot {
+        @Override
+        public CatalogSnapshot getSnapshot() {
+            return this;
+        }
+
+        @Override
+        public void addListener(Consumer<CatalogSnapshot> listener) {}
+
+        @Override
+        public CompletableFuture<Boolean> submit(Transaction transaction) {
+            return CompletableFuture.completedFuture(false);
+        }
+
+        @Override
+        public long getVersion() {
+            return 1;
+        }
+
+        @Override
+        public <T> @Nullable T find(CatalogKind<T> kind, String name) {
+            return list(kind).stream().findFirst().orElse(null);
+        }
+
+        @Override
+        public <T> List<T> list(CatalogKind<T> kind) {
+            return kind.type().isInstance(table) ? List.of(kind.type().cast(table)) : List.of();
+        }
+
+        @Override
+        public long getEntryVersion(CatalogKind<?> kind, String name) {
+            return 1;
+        }
+    }
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final Environment environment = world.addProcess("node", "region").start();
+    private final StepResources resources = new StepResources(environment.scheduler(), environment.capacities());
+    private final Feed feed;
+    private final List<Segment> tentativeSegments = new ArrayList<>();
+    private final InMemoryScanReader reader;
+    private final LaneDriver driver;
+    private int nextTick;
+
+    /** The stable lane continues from a checkpoint at {@code cursor}. */
+    HeadFixture(long cursor) {
+        feed = new Feed(environment.storage(), "output", cursor);
+        DeployedQuery query = createQuery(environment.capacities());
+        MissingInput identity = query.describeFragment(MissingInput.Cause.BACKLOG, 0, 0);
+        HeadProgram program = new HeadProgram(
+                query.compile(new QueryPlan.StageInput(false, 0), identity),
+                List.of(query.compile(new QueryPlan.StageInput(true, 0), identity)));
+        HeadContext context = new HeadContext(
+                environment,
+                resources,
+                new HeadTicker(environment),
+                (_, _, listener) -> new InMemoryScanReader(2, listener));
+        SUnion union = new SUnion(context.input(), query, List.of(0), DEADLINE_NANOS, context.ticker()::requestTick);
+        reader = (InMemoryScanReader) union.getInputs().getReaders().getFirst();
+        driver = new LaneDriver(
+                context,
+                union,
+                program,
+                TimeGrid.FINEST,
+                new RestoredState(program.getStage(), null, cursor),
+                this,
+                new ScanErrorCounter());
+        context.ticker().addListener(driver::updateLanes);
+    }
+
+    InMemoryScanReader getReader() {
+        return reader;
+    }
+
+    /** Sends one live row of each of {@code streams} in each tick until the event time is {@code end}. */
+    void sendLiveRows(long end, int... streams) {
+        for (; nextTick * TICK < end; nextTick++) {
+            for (int stream : streams) {
+                reader.receiveSegment(
+                        stream,
+                        new Span(nextTick * TICK, (nextTick + 1) * TICK),
+                        1,
+                        environment.clock().monotonicNanos());
+            }
+            world.runFor(TICK);
+        }
+    }
+
+    /** Commits all input that has been sent, and lets the lanes process it. */
+    void commitRows() {
+        reader.commitRows(nextTick * TICK);
+        world.runFor(SECOND);
+    }
+
+    List<Long> listStableCounts() {
+        return listCounts(feed.read(feed.getRetainedFrom(), feed.getStableFrontier()));
+    }
+
+    List<Long> listTentativeCounts() {
+        return listCounts(tentativeSegments);
+    }
+
+    List<MissingInput> getNewestLabel() {
+        return tentativeSegments.getLast().missing();
+    }
+
+    int countLanes() {
+        return driver.getStates().getLanes().getLanes().size();
+    }
+
+    long countProcessedRows() {
+        return resources.meter().listTotals().stream()
+                .mapToLong(WorkMeter.Total::rowCount)
+                .sum();
+    }
+
+    @Override
+    public List<Feed> getFeeds() {
+        return List.of(feed);
+    }
+
+    @Override
+    public LiveBroadcaster getBroadcaster(int partition) {
+        throw new UnsupportedOperationException("the fixture has no subscribers");
+    }
+
+    @Override
+    public void publishStable(EncodedBucket bucket, long originNanos) {
+        assertThat(bucket.bucket().from()).isEqualTo(feed.getStableFrontier());
+        feed.accept(bucket.segments().getFirst(), false);
+    }
+
+    @Override
+    public void pushTentative(int partition, Segment segment, long originNanos, boolean isRevision) {
+        tentativeSegments.add(segment);
+    }
+
+    @Override
+    public boolean confirm(Span span, long[] digests) {
+        return feed.confirm(span, digests[0]);
+    }
+
+    @Override
+    public void setStalledOn(List<MissingInput> cause) {}
+
+    @Override
+    public boolean isStalled() {
+        return false;
+    }
+
+    @Override
+    public void setProducerFailure(@Nullable String reason) {}
+
+    @Override
+    public void onInputLost(long ingestRetainedFrom) {}
+
+    @Override
+    public void onInputFailure(String reason) {}
+
+    @Override
+    public void onFailure(RuntimeException error) {
+        world.fail(error);
+    }
+
+    private static List<Long> listCounts(List<Segment> segments) {
+        return segments.stream()
+                .map(segment -> RowOrder.sort(segment.decodeRows()))
+                .filter(rows -> !rows.isEmpty())
+                .flatMap(rows ->
+                        Arrays.stream(rows.getLongs(2), 0, rows.rowCount()).boxed())
+                .toList();
+    }
+
+    private static DeployedQuery createQuery(Capacities capacities) {
+        PlanNode count = new PlanNode.WindowAggregate(
+                new PlanNode.Input(0, SCHEMA),
+                PlanNode.WindowAggregate.Phase.SINGLE,
+                0,
+                SECOND,
+                SECOND,
+                -1,
+                List.of(),
+                List.of(new AggregateCall(
+                        AggregateCall.Kind.COUNT,
+                        -1,
+                        DataType.BIGINT,
+                        false,
+                        new Field("row_count", DataType.BIGINT))));
+        QueryPlan plan = new QueryPlan(
+                count.schema(),
+                List.of(new QueryPlan.Scan("events", null, count, SECOND, List.of())),
+                List.of(new QueryPlan.Stage(
+                        List.of(new QueryPlan.StageInput(true, 0)),
+                        new PlanNode.Input(0, count.schema()),
+                        1,
+                        0,
+                        List.of())),
+                List.of(),
+                0,
+                0);
+        TableEntry table = new TableEntry(
+                new TableDefinition("events", SCHEMA, false, 0, -1, -1, Map.of()),
+                0,
+                Stream.of("a", "b")
+                        .map(name -> new TableEntry.Stream(name, "", "region", 0, 0))
+                        .toList());
+        QueryEntry entry = new QueryEntry(
+                1,
+                "counts",
+                "",
+                plan,
+                List.of(),
+                0,
+                3 * SECOND,
+                Timestamps.END,
+                false,
+                List.of(new QueryEntry.ScanAssignment(DEADLINE_NANOS, Long.MAX_VALUE)),
+                List.of(new QueryEntry.StageAssignment(DEADLINE_NANOS, List.of(List.of("node")))));
+        return new DeployedQuery(new FixedCatalog(table), entry, capacities);
+    }
+}

@@ -1,0 +1,143 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.input.InputCoverage;
+import org.australis.dataflow.input.InputRows;
+import org.australis.dataflow.input.Provenance;
+import org.australis.dataflow.input.ScanReader;
+import org.australis.protocol.feed.MissingInput;
+
+/** Streams whose rows have only a timestamp. All that has been received is buffered, and belongs to the current session. */
+final class InMemoryScanReader implements ScanReader {
+    private static final class InputSession implements Provenance {
+        private long vouchedEnd = Timestamps.BEGINNING;
+        private boolean isClosed;
+
+        @Override
+        public boolean vouchesFor(long to) {
+            return to <= vouchedEnd;
+        }
+
+        @Override
+        public boolean canVouchFor(long to) {
+            return !isClosed || vouchesFor(to);
+        }
+    }
+
+    private record StreamRow(int stream, long time) {}
+
+    private final BitSet streams = new BitSet();
+    private final StreamSpans received = new StreamSpans();
+    private final List<StreamRow> rows = new ArrayList<>();
+    private final Listener listener;
+    private InputSession session = new InputSession();
+    private long committedFrontier = Timestamps.BEGINNING;
+
+    InMemoryScanReader(int streamCount, Listener listener) {
+        this.listener = listener;
+        streams.set(0, streamCount);
+        received.addSpan(streams, Timestamps.BEGINNING, 0);
+    }
+
+    void receiveSegment(int stream, Span span, int rowCount, long originNanos) {
+        BitSet segmentStreams = new BitSet();
+        segmentStreams.set(stream);
+        received.addSpan(segmentStreams, span.from(), span.to());
+        IntStream.range(0, rowCount).forEach(index -> rows.add(new StreamRow(stream, span.from() + index)));
+        if (originNanos != OriginTimeline.NO_ORIGIN) {
+            listener.onLiveSpan(segmentStreams, span.from(), span.to(), originNanos);
+        }
+        listener.onChange();
+    }
+
+    void commitRows(long frontier) {
+        committedFrontier = frontier;
+        session.vouchedEnd = frontier;
+        listener.onChange();
+    }
+
+    void replaceSession() {
+        session.isClosed = true;
+        session = new InputSession();
+    }
+
+    @Override
+    public BitSet getStreams() {
+        return streams;
+    }
+
+    @Override
+    public long getStableFrontier() {
+        return committedFrontier;
+    }
+
+    @Override
+    public BitSet findUncommittedStreams(long time) {
+        return time > committedFrontier ? streams : StreamSets.EMPTY;
+    }
+
+    @Override
+    public long findClosedRowsEnd() {
+        return Timestamps.END;
+    }
+
+    @Override
+    public Map<String, Long> getStableLimits() {
+        return Map.of();
+    }
+
+    @Override
+    public InputCoverage findCoverage(long from, long limit) {
+        List<StreamSpans.Run> runs = received.listRuns(from, limit);
+        return runs.isEmpty() || runs.getFirst().from() > from
+                ? new InputCoverage(runs.isEmpty() ? limit : runs.getFirst().from(), StreamSets.EMPTY, StreamSets.EMPTY)
+                : new InputCoverage(runs.getFirst().to(), runs.getFirst().streams(), StreamSets.EMPTY);
+    }
+
+    @Override
+    public CompletableFuture<InputRows> read(
+            long from, long limit, BitSet readStreams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount) {
+        long[] times = rows.stream()
+                .filter(row -> readStreams.get(row.stream()) && row.time() >= from && row.time() < limit)
+                .mapToLong(StreamRow::time)
+                .toArray();
+        Batch batch = new Batch(times.length, times, new Column[] {new Column.Longs(times, null)});
+        return CompletableFuture.completedFuture(new InputRows(limit, times.length, () -> List.of(batch), session));
+    }
+
+    @Override
+    public List<MissingInput> findStallCause() {
+        return List.of();
+    }
+
+    @Override
+    public boolean isTrimmed(long time) {
+        return false;
+    }
+
+    @Override
+    public boolean isTrimmedEverywhere(long time) {
+        return false;
+    }
+
+    @Override
+    public long findRetainedFrom() {
+        return Timestamps.BEGINNING;
+    }
+
+    @Override
+    public void reportCheckpoint(int stage, int partition, long time) {}
+
+    @Override
+    public void close() {}
+}

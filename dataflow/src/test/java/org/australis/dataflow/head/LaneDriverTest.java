@@ -1,0 +1,91 @@
+package org.australis.dataflow.head;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.protocol.feed.AbsentSpans;
+import org.australis.protocol.feed.MissingInput;
+import org.junit.jupiter.api.Test;
+
+class LaneDriverTest {
+    private final HeadFixture head = new HeadFixture(0);
+
+    @Test
+    void inputThatCommitsBeforeItsDeadlineIsNeverTentative() {
+        head.sendLiveRows(SECOND, 0, 1);
+        head.commitRows();
+
+        assertThat(head.listStableCounts()).containsExactly(20L);
+        assertThat(head.listTentativeCounts()).isEmpty();
+    }
+
+    @Test
+    void scanReadsItsLookbackAgainAfterACheckpoint() {
+        HeadFixture restarted = new HeadFixture(SECOND / 2);
+
+        restarted.sendLiveRows(SECOND, 0, 1);
+        restarted.commitRows();
+
+        assertThat(restarted.listStableCounts()).containsExactly(20L);
+    }
+
+    @Test
+    void completeOutputIsConfirmedWithoutASecondComputation() {
+        head.sendLiveRows(6 * SECOND, 0, 1);
+        assertThat(head.getNewestLabel())
+                .extracting(MissingInput::cause)
+                .containsExactly(MissingInput.Cause.UNCOMMITTED);
+        head.commitRows();
+
+        assertThat(head.listStableCounts()).hasSize(6).containsOnly(20L);
+        assertThat(head.countProcessedRows()).isEqualTo(120);
+        assertThat(head.countLanes()).isOne();
+    }
+
+    @Test
+    void outputOverRowsOfAClosedSessionIsComputedAgain() {
+        head.sendLiveRows(3 * SECOND + SECOND / 2, 0, 1);
+        head.getReader().replaceSession();
+        // The new primary commits a further row, in a window that ends in the new session.
+        head.getReader().receiveSegment(0, new Span(3 * SECOND + 1, 3 * SECOND + 2), 1, OriginTimeline.NO_ORIGIN);
+        head.sendLiveRows(6 * SECOND, 0, 1);
+        assertThat(head.listTentativeCounts()).hasSize(6).containsOnly(20L);
+        head.commitRows();
+
+        assertThat(head.listStableCounts()).containsExactly(20L, 20L, 20L, 21L, 20L, 20L);
+    }
+
+    @Test
+    void labelHasTheExactSpanOfAnAbsentSite() {
+        head.sendLiveRows(SECOND, 0, 1);
+        head.commitRows();
+        head.sendLiveRows(5 * SECOND, 0);
+
+        assertThat(head.listTentativeCounts()).containsExactly(10L, 10L, 10L, 10L);
+        assertThat(head.getNewestLabel())
+                .containsExactly(new MissingInput(
+                                MissingInput.Cause.ABSENT, "events", "region", List.of("b"), "", SECOND)
+                        .withSpan(AbsentSpans.createForReader(
+                                "counts/stage-1", List.of(new Span(SECOND, Timestamps.END)), SECOND)));
+    }
+
+    @Test
+    void siteThatReturnsAfterALongOutageIsReadBeforeItsBacklog() {
+        head.sendLiveRows(30 * SECOND, 0);
+        head.sendLiveRows(35 * SECOND, 0, 1);
+        assertThat(head.listTentativeCounts())
+                .endsWith(20L)
+                .filteredOn(count -> count == 20)
+                .hasSizeGreaterThanOrEqualTo(5);
+
+        head.getReader().receiveSegment(1, new Span(0, 30 * SECOND), 3, OriginTimeline.NO_ORIGIN);
+        head.commitRows();
+
+        assertThat(head.listStableCounts()).hasSize(35).startsWith(13L, 10L).endsWith(10L, 20L, 20L, 20L, 20L, 20L);
+        assertThat(head.countLanes()).isOne();
+    }
+}
