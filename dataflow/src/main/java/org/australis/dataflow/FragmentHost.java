@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
@@ -25,6 +26,7 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FeedProvider;
 import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.head.HeadHost;
 import org.australis.dataflow.input.InputService;
 import org.australis.dataflow.input.member.InputServer;
 import org.australis.dataflow.input.wire.InputRequest;
@@ -54,6 +56,7 @@ public final class FragmentHost {
     private final ScanHost scans;
     private final InputServer inputServer;
     private final InputService input;
+    private final HeadHost heads;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final ReaderLeases readerLeases;
     private final IngestFloors ingestFloors;
@@ -84,6 +87,7 @@ public final class FragmentHost {
         scans = new ScanHost(endpoint, resources, partitions);
         inputServer = new InputServer(endpoint, partitions, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
+        heads = new HeadHost(endpoint.environment(), resources, input);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 
@@ -132,7 +136,8 @@ public final class FragmentHost {
     }
 
     public List<ScanErrors> listScanErrors() {
-        return scans.listErrors();
+        return Stream.concat(scans.listErrors().stream(), heads.listScanErrors().stream())
+                .toList();
     }
 
     public WorkMeter getWorkMeter() {
@@ -222,6 +227,7 @@ public final class FragmentHost {
         input.applyCatalog(snapshot);
         consumerCheckpoints.retainQueries(queryIds);
         scans.retainErrorCounts(queryIds);
+        heads.retainQueries(queryIds);
         scans.retainQueries(uninterruptedIds::contains);
         failures.applyCatalog(queries, assignedFragments);
         firstRuns.applyAssignments(assignedFragments);
@@ -286,7 +292,9 @@ public final class FragmentHost {
                 DeployedQuery query = Objects.requireNonNull(queries.get(id.queryId()));
                 StageReplica replica = new StageReplica(
                         endpoint,
-                        new FragmentRuntime(endpoint, resources, query, id),
+                        query.getEntry().plan().hasSingleFragment()
+                                ? heads.createRuntime(query)
+                                : new FragmentRuntime(endpoint, resources, query, id),
                         failures,
                         lostRecordHandler,
                         consumerCheckpoints,
