@@ -58,16 +58,8 @@ final class SimulatedSkyWatch {
     SimulatedSkyWatch(RunOptions options) {
         this.options = options;
         world = new SimulatedWorld(options.seed());
-        ClusterConfig config = options.cluster()
-                .createConfig(IntStream.iterate(1, port -> port + 1).iterator());
-        List<String> regions = config.listRegions();
-        for (int first = 0; first < regions.size(); first++) {
-            for (int second = 0; second < first; second++) {
-                LinkConditions link = options.cluster().wanProfile().createConditions(first, second, regions.size());
-                world.getNetwork().setRoundTrip(regions.get(first), regions.get(second), link.roundTripNanos());
-            }
-        }
-        cluster = new SimulatedCluster(world, config);
+        cluster = startCluster(world, options.cluster());
+        List<String> regions = cluster.getConfig().listRegions();
         cluster.executeSql(SkyWatchWorkload.formatSchemaSql(options.retention()));
         cluster.await(cluster.getAdmin()
                 .loadReferenceTable(
@@ -80,6 +72,19 @@ final class SimulatedSkyWatch {
         long earliestStart = getTime() + LEAD_IN_TICK_COUNT * SkyWatchTraffic.TICK_DURATION;
         traffic = options.createTraffic(Math.ceilDiv(earliestStart, SECOND) * SECOND);
         IntStream.range(0, regions.size()).forEach(this::connectClients);
+    }
+
+    static SimulatedCluster startCluster(SimulatedWorld world, LocalClusterOptions options) {
+        ClusterConfig config = options
+                .createConfig(IntStream.iterate(1, port -> port + 1).iterator());
+        List<String> regions = config.listRegions();
+        for (int first = 0; first < regions.size(); first++) {
+            for (int second = 0; second < first; second++) {
+                LinkConditions link = options.wanProfile().createConditions(first, second, regions.size());
+                world.getNetwork().setRoundTrip(regions.get(first), regions.get(second), link.roundTripNanos());
+            }
+        }
+        return new SimulatedCluster(world, config);
     }
 
     /** Applies the load and the fault, and verifies the record. The evidence goes to {@code outputDirectory}. */

@@ -28,6 +28,7 @@ final class DelayBudget {
     private final RegionTopology topology;
     private final long[] stageReserveNanos;
     private final long[] scanReserveNanos;
+    private final boolean hasHead;
     private long requiredNanos;
 
     /**
@@ -42,6 +43,7 @@ final class DelayBudget {
             List<List<String>> regionsByScan,
             List<List<String>> regionsByStage) {
         this.topology = topology;
+        hasHead = plan.hasSingleFragment();
         stageReserveNanos = new long[plan.stages().size()];
         scanReserveNanos = new long[plan.scans().size()];
         int lastStage = plan.stages().size() - 1;
@@ -64,8 +66,14 @@ final class DelayBudget {
         return subtractSlack(maxDelayNanos) - stageReserveNanos[stage];
     }
 
-    /** A consumer holds tentative input until its own deadline, so a scan gains nothing by using all of its budget. */
+    /**
+     * A head runs its scans itself, and takes the whole wait. A scan on an ingest member gains nothing by using all of its budget,
+     * because its consumer holds tentative input until its own deadline.
+     */
     long getScanDeadlineNanos(int scan, long maxDelayNanos) {
+        if (hasHead) {
+            return getStageDeadlineNanos(0, maxDelayNanos);
+        }
         long budgetNanos = subtractSlack(maxDelayNanos) - scanReserveNanos[scan];
         return Math.min(budgetNanos, Math.max(budgetNanos / 2, AMPLE_SCAN_DEADLINE_NANOS));
     }

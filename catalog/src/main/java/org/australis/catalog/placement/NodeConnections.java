@@ -63,12 +63,12 @@ final class NodeConnections {
         }
     }
 
-    /** Returns the nodes that normally run each scan. The name of a partition stands for members not yet chosen. */
+    /** Returns the nodes that normally run each scan. The name of a partition stands for members not yet chosen, and for the one that a head reads. */
     List<List<String>> listScanNodes(long queryId, QueryPlan plan, List<ScanStreams> inputs) {
         return IntStream.range(0, inputs.size())
                 .mapToObj(scan -> inputs.get(scan).regions().stream()
-                        .map(region -> findScanNode(
-                                queryId, new PartitionId(plan.scans().get(scan).table(), region)))
+                        .map(region -> new PartitionId(plan.scans().get(scan).table(), region))
+.map(id -> plan.hasSingleFragment() ? id.toString() : findScanNode(queryId, id))
                         .toList())
                 .toList();
     }

@@ -28,8 +28,10 @@ final class NodeLoads {
     private final Map<String, Double> loadsByNode = new HashMap<>();
     private final Map<String, String> regionsByNode = new HashMap<>();
     private final List<PartitionEntry> partitions;
+    private final HeadGroups heads;
 
     NodeLoads(ClusterConfig config, CatalogSnapshot snapshot) {
+        heads = new HeadGroups(snapshot);
         partitions = snapshot.list(PartitionEntry.KIND);
         config.nodes().forEach(node -> regionsByNode.put(node.name(), node.region()));
         config.catalogVoters().forEach(voter -> addLoad(voter, VOTER_LOAD));
@@ -52,15 +54,32 @@ final class NodeLoads {
         return loadsByNode.getOrDefault(node, 0.0);
     }
 
-    void addLoad(String node, double load) {
+    HeadGroups getHeads() {
+        return heads;
+    }
+
+    void addReplica(String node, QueryPlan plan, int stage) {
+        addLoad(node, estimateFragmentLoad(plan, plan.stages().get(stage)));
+        if (plan.hasSingleFragment()) {
+            heads.addHead(node, plan);
+        }
+    }
+
+    private void addLoad(String node, double load) {
         loadsByNode.merge(node, load, Double::sum);
     }
 
     void addQuery(QueryPlan plan, List<QueryEntry.StageAssignment> stages) {
         for (int index = 0; index < stages.size(); index++) {
-            double load = estimateFragmentLoad(plan, plan.stages().get(index));
-            stages.get(index).replicasByPartition().forEach(replicas -> replicas.forEach(node -> addLoad(node, load)));
+            int stage = index;
+            stages.get(index).replicasByPartition().forEach(replicas -> replicas.forEach(node -> addReplica(node, plan, stage)));
         }
+        if (!plan.hasSingleFragment()) {
+            addMemberScans(plan);
+        }
+    }
+
+    private void addMemberScans(QueryPlan plan) {
         for (QueryPlan.Scan scan : plan.scans()) {
             for (PartitionEntry partition : partitions) {
                 if (partition.id().table().equals(scan.table())) {
@@ -81,7 +100,7 @@ final class NodeLoads {
         return 1 + (FULL_SCAN_INPUT_LOAD + LONG_PANE_LOAD * Math.min(1, paneSeconds)) * estimateFraction(scan);
     }
 
-    private static double estimateFraction(QueryPlan.Scan scan) {
+    static double estimateFraction(QueryPlan.Scan scan) {
         return scan.streamPredicate() == null ? 1 : PRUNED_SCAN_FRACTION;
     }
 }

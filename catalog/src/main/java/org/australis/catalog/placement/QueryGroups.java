@@ -10,7 +10,7 @@ import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.QueryPlan;
 
 /**
- * Queries with the same bound, scan nodes and shape form a group, and run on the same nodes until one of those is full. Their
+ * Queries of several fragments with the same bound, scan nodes and shape form a group, and run on the same nodes until one of those is full. Their
  * segments of one tick then share a frame and a wake-up at every hop.
  */
 final class QueryGroups {

@@ -27,6 +27,7 @@ final class ReplacementSelector {
         if (loads == null) {
             loads = new NodeLoads(config, snapshot);
         }
+        HeadGroups heads = loads.getHeads();
         List<String> replicas = query.listReplicas(stage, partition);
         List<String> replicaRegions = replicas.stream().map(this::getRegion).toList();
         String oldRegion = getRegion(oldNode);
@@ -39,12 +40,10 @@ final class ReplacementSelector {
                 .preferMatching(node -> query.stages().stream()
                         .flatMap(other -> other.replicasByPartition().stream())
                         .noneMatch(nodes -> nodes.contains(node)))
-                .preferLowest(loads::getLoad)
+.preferLowest(node -> query.plan().hasSingleFragment() ? heads.rankNode(node, query.plan()) : 0)
+.preferLowest(loads::getLoad)
                 .getFirst();
-        loads.addLoad(
-                newNode,
-                NodeLoads.estimateFragmentLoad(
-                        query.plan(), query.plan().stages().get(stage)));
+        loads.addReplica(newNode, query.plan(), stage);
         return newNode;
     }
 

@@ -1,5 +1,8 @@
 package org.australis.catalog.placement;
 
+import org.australis.engine.plan.PlanNode;
+import org.australis.core.schema.Schema;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -148,41 +151,56 @@ class QueryPlacerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 25})
-    void fragmentsShareConnectionsAndNoNodeIsOverloaded(int nodesPerRegion) {
-        Set<String> scanConsumers = new TreeSet<>();
+    void similarHeadsFillFewNodesAndStagesUseTheOthers(int nodesPerRegion) {
         PlacementFixture fixture = new PlacementFixture(12, nodesPerRegion);
         QueryPlacer placer = fixture.createPlacer();
-        Map<String, Integer> loadsByNode = new TreeMap<>();
+        Map<String, Integer> headCountsByNode = new TreeMap<>();
+        Map<String, Integer> stageLoadsByNode = new TreeMap<>();
+        Set<String> scanConsumers = new TreeSet<>();
         for (int query = 0; query < 200; query++) {
             boolean staged = query >= 170;
-            Assignment assignment = fixture.placeQuery(
-                    placer,
-                    createPlan(staged ? 8 : 1, 1, null),
-                    createOptions(staged ? Placement.STAGED : Placement.FUSED));
-            scanConsumers.addAll(
-                    assignment.stages().getFirst().replicasByPartition().getFirst());
+            Assignment assignment = fixture.placeQuery(placer, createPlan(staged ? 8 : 1, 1, null), createOptions(staged ? Placement.STAGED : Placement.FUSED));
+            scanConsumers.addAll(assignment.stages().getFirst().replicasByPartition().getFirst());
             for (int stage = 0; stage < assignment.stages().size(); stage++) {
-                int load = stage == 0 ? 4 : 1;
-                assignment
-                        .stages()
-                        .get(stage)
-                        .replicasByPartition()
-                        .getFirst()
-                        .forEach(node -> loadsByNode.merge(node, load, Integer::sum));
+                for (String node : assignment.stages().get(stage).replicasByPartition().getFirst()) {
+                    (staged ? stageLoadsByNode : headCountsByNode).merge(node, staged && stage == 0 ? 4 : 1, Integer::sum);
+                }
             }
         }
-        // The 400 replicas that read 12 regions each need 12 connections per node, not per replica.
-        assertThat(scanConsumers).hasSizeBetween(20, 30);
-        // The total is 2,020, which is 56 for each of 36 nodes. A node takes 36 more, and one last replica, before 12
-        // new connections pay. Where idle nodes remain, only a group fills a node.
-        assertThat(Collections.max(loadsByNode.values())).isLessThanOrEqualTo(nodesPerRegion == 3 ? 56 + 36 + 4 : 76);
+        // A node has the memory for 32 such heads.
+        assertThat(headCountsByNode.values()).hasSize(12).containsOnly(32, 170 % 32);
+        assertThat(scanConsumers).hasSizeLessThanOrEqualTo(30);
+        assertThat(Collections.max(stageLoadsByNode.values())).isLessThanOrEqualTo(76);
+    }
+
+    @Test
+    void headsWithOtherConstrainedColumnsGetOtherNodes() {
+        QueryPlacer placer = ring.createPlacer();
+        QueryPlan unfiltered = createPlan(1, 1, null);
+        QueryPlan.Scan scan = unfiltered.scans().getFirst();
+        PlanNode filter = new PlanNode.Calc(scan.root(), SITE_PREDICATE, List.of(), Schema.of());
+        QueryPlan filtered = new QueryPlan(unfiltered.schema(), List.of(new QueryPlan.Scan("t", null, filter, 0, List.of())), unfiltered.stages(), List.of(), 0, 0);
+
+        List<String> nodes = Stream.of(unfiltered, filtered, unfiltered, filtered)
+                .map(plan -> listNodes(ring.placeQuery(placer, plan, createOptions(2, "r01", "r07")), 0).getFirst())
+                .toList();
+
+        assertThat(nodes.subList(0, 2)).doesNotHaveDuplicates().isEqualTo(nodes.subList(2, 4));
+    }
+
+    @Test
+    void headTakesTheWholeWait() {
+        Assignment assignment = ring.placeQuery(ring.createPlacer(), createPlan(1, 1, null), createOptions(Placement.FUSED));
+        assertThat(assignment.scans().getFirst().deadlineNanos())
+                .isEqualTo(assignment.stages().getFirst().deadlineNanos())
+                .isEqualTo((3000 - 900 - 138) * MILLISECOND);
     }
 
     @ParameterizedTest
-    @EnumSource(Placement.class)
+    @EnumSource(names = {"STAGED", "SCATTERED"})
     void queriesOfOneBoundAndShapeShareTheirNodesUntilOneIsFull(Placement placement) {
         QueryPlacer placer = ring.createPlacer();
-        QueryPlan plan = createPlan(placement == Placement.FUSED ? 1 : 8, 1, null);
+        QueryPlan plan = createPlan(8, 1, null);
         List<List<String>> nodesByQuery = IntStream.range(0, 20)
                 .mapToObj(_ -> listNodes(ring.placeQuery(placer, plan, createOptions(placement)), 1))
                 .toList();

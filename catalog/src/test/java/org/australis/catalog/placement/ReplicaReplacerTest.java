@@ -1,5 +1,6 @@
 package org.australis.catalog.placement;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.catalog.RingCluster.SECOND;
 
@@ -152,6 +153,18 @@ class ReplicaReplacerTest {
         ring.world.runFor(30 * SECOND);
 
         assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR, "r03-n01");
+    }
+
+    @Test
+    void similarHeadsOfALostNodeMoveTogetherUntilTheirNodeIsFull() {
+        ReplacementSelector selector = new ReplacementSelector(RingCluster.createConfig(2, 5), catalog.getSnapshot());
+        QueryEntry query = catalog.getSnapshot().get(QueryEntry.KIND, "q");
+
+        List<String> nodes = Stream.generate(() -> selector.selectNode(query, 0, 0, LOST_NODE, List.of("r01-n03", "r01-n04", "r01-n05")))
+                .limit(33)
+                .toList();
+
+        assertThat(nodes.subList(0, 32)).containsOnly(nodes.getFirst()).doesNotContain(nodes.getLast());
     }
 
     private List<String> listReplicas() {

@@ -41,7 +41,8 @@ final class QueryExplainer {
             appendStep(
                     lines,
                     PlanDescriber.describeScan(plan, index),
-                    assignment.scans().get(index).deadlineNanos(),
+                    // Earlier releases stored a separate deadline for the scans of a head.
+plan.hasSingleFragment() ? assignment.stages().getFirst().deadlineNanos() : assignment.scans().get(index).deadlineNanos(),
                     List.of(streams));
         }
         for (int index = 0; index < plan.stages().size(); index++) {

@@ -1,0 +1,104 @@
+package org.australis.catalog.placement;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.core.schema.PhysicalType;
+import org.australis.core.schema.Schema;
+import org.australis.core.selection.Selection;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.ScanSelections;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
+
+/**
+ * The heads on each node. A node receives the union of their selections once, so heads with similar selections share a node until
+ * it is full. The planner has no statistics; journal/head-placement.md has the measurements behind the estimates.
+ */
+final class HeadGroups {
+    private static final int MAX_HEADS_PER_NODE = 48;
+
+    /** With a tentative copy, this state takes 3/8 of a 256 MiB heap. */
+    private static final double MAX_STATE_BYTES_PER_NODE = 48 << 20;
+
+    /** The state of a scan of all streams, and of the operators that read it. */
+    private static final double SCAN_STATE_BYTES = 1536 << 10;
+
+    /** The state of one pane of a hopping window. */
+    private static final double PANE_STATE_BYTES = 160 << 10;
+
+    /**
+     * What similar selections have in common. Their ranges probably overlap.
+     *
+     * @param variableLengthColumns the selected columns that can be much larger than the rest of a row
+     */
+    private record ScanKey(String table, List<String> regions, List<Integer> constrainedColumns, List<Integer> variableLengthColumns) {}
+
+    private final CatalogSnapshot snapshot;
+    private final Map<String, List<QueryPlan>> plansByNode = new HashMap<>();
+    private final Map<String, Double> stateBytesByNode = new HashMap<>();
+    private final IdentityHashMap<QueryPlan, Set<ScanKey>> cachedKeys = new IdentityHashMap<>();
+
+    HeadGroups(CatalogSnapshot snapshot) {
+        this.snapshot = snapshot;
+    }
+
+    void addHead(String node, QueryPlan plan) {
+        plansByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(plan);
+        stateBytesByNode.merge(node, estimateStateBytes(plan), Double::sum);
+    }
+
+    /** Returns whether {@code node} has a head with selections similar to those of {@code plan}, and the capacity for another. */
+    boolean canJoinGroup(String node, QueryPlan plan) {
+        List<QueryPlan> plans = plansByNode.getOrDefault(node, List.of());
+        return plans.size() < MAX_HEADS_PER_NODE
+                && getStateBytes(node) + estimateStateBytes(plan) <= MAX_STATE_BYTES_PER_NODE
+                && plans.stream().anyMatch(other -> findKeys(other).equals(findKeys(plan)));
+    }
+
+    /** Returns the lowest rank for a node whose group {@code plan} can join, and else for the one with the most capacity for a new group. */
+    double rankNode(String node, QueryPlan plan) {
+        return canJoinGroup(node, plan) ? -1 : Math.floor(getStateBytes(node) / SCAN_STATE_BYTES);
+    }
+
+    private double getStateBytes(String node) {
+        return stateBytesByNode.getOrDefault(node, 0.0);
+    }
+
+    private Set<ScanKey> findKeys(QueryPlan plan) {
+        return cachedKeys.computeIfAbsent(plan, _ -> plan.scans().stream().map(this::createKey).collect(Collectors.toSet()));
+    }
+
+    private ScanKey createKey(QueryPlan.Scan scan) {
+        Selection selection = ScanSelections.deriveSelection(scan);
+        Schema table = scan.findTableSchema();
+        return new ScanKey(
+                scan.table(),
+                scan.streamPredicate() == null ? List.of() : ScanStreams.resolve(scan, snapshot).regions(),
+                selection.filter().listConstrainedColumns(),
+                selection.columns().stream().filter(column -> table.getType(column).physicalType() == PhysicalType.BYTES).toList());
+    }
+
+    private static double estimateStateBytes(QueryPlan plan) {
+        long lookback = plan.stages().getFirst().lookback();
+        return plan.scans().stream()
+                .mapToDouble(scan -> NodeLoads.estimateFraction(scan) * estimateStateBytes(scan.root(), lookback))
+                .sum();
+    }
+
+    private static double estimateStateBytes(PlanNode scanRoot, long stageLookback) {
+        return switch (scanRoot) {
+            case PlanNode.TopN _ -> 0;
+            case PlanNode.WindowAggregate aggregate -> {
+                double paneCount = 1 + (double) stageLookback / Timestamps.computeGcd(aggregate.slide(), aggregate.size());
+                yield Math.clamp(paneCount * PANE_STATE_BYTES, SCAN_STATE_BYTES, MAX_STATE_BYTES_PER_NODE / 4);
+            }
+            default -> SCAN_STATE_BYTES;
+        };
+    }
+}
