@@ -75,8 +75,8 @@ final class SimulatedSkyWatch {
     }
 
     static SimulatedCluster startCluster(SimulatedWorld world, LocalClusterOptions options) {
-        ClusterConfig config = options
-                .createConfig(IntStream.iterate(1, port -> port + 1).iterator());
+        ClusterConfig config =
+                options.createConfig(IntStream.iterate(1, port -> port + 1).iterator());
         List<String> regions = config.listRegions();
         for (int first = 0; first < regions.size(); first++) {
             for (int second = 0; second < first; second++) {

@@ -1,28 +1,24 @@
 package org.australis.cli;
 
-import org.australis.lab.skywatch.workload.SkyWatchQuery;
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.placement.QueryPlacer;
 import org.australis.catalog.placement.ScanStreams;
-import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.selection.Selection;
 import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
+import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
 import org.australis.simulation.SimulatedCluster;
@@ -35,19 +31,30 @@ class SkyWatchPlacementTest {
 
     private record Session(String node, String region) {}
 
-    private final SkyWatchTraffic traffic = new SkyWatchTraffic(1, 400_000, SkyWatchTraffic.FULL_SITE_COUNT, SkyWatchTraffic.DEFAULT_START_TIME);
+    private final SkyWatchTraffic traffic =
+            new SkyWatchTraffic(1, 400_000, SkyWatchTraffic.FULL_SITE_COUNT, SkyWatchTraffic.DEFAULT_START_TIME);
 
     @Test
     void headsShareTheirSelections() {
-        SimulatedCluster cluster = SimulatedSkyWatch.startCluster(new SimulatedWorld(1), new LocalClusterOptions(REGION_COUNT, 3, WanProfile.RING));
+        SimulatedCluster cluster = SimulatedSkyWatch.startCluster(
+                new SimulatedWorld(1), new LocalClusterOptions(REGION_COUNT, 3, WanProfile.RING));
         cluster.executeSql(SkyWatchWorkload.formatSchemaSql(null));
-        cluster.await(cluster.getAdmin().loadReferenceTable(SkyWatchWorkload.KNOWN_SOURCES_TABLE, traffic.getKnownSources()));
-        IntStream.range(0, REGION_COUNT).mapToObj(SkyWatchWorkload::formatStreamSql).forEach(cluster::executeSql);
-        cluster.executeSql(SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("")).stream().map(SkyWatchQuery::sql).collect(Collectors.joining("\n")));
+        cluster.await(
+                cluster.getAdmin().loadReferenceTable(SkyWatchWorkload.KNOWN_SOURCES_TABLE, traffic.getKnownSources()));
+        IntStream.range(0, REGION_COUNT)
+                .mapToObj(SkyWatchWorkload::formatStreamSql)
+                .forEach(cluster::executeSql);
+        cluster.executeSql(SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("")).stream()
+                .map(SkyWatchQuery::sql)
+                .collect(Collectors.joining("\n")));
 
         long wanByteCount = collectSelections(cluster.getCatalog()).entrySet().stream()
-                .filter(entry -> !cluster.getConfig().findRegion(entry.getKey().node()).equals(entry.getKey().region()))
-                .mapToLong(entry -> countBytes(Selection.uniteSelections(entry.getValue()), cluster.getConfig().listRegions().indexOf(entry.getKey().region())))
+                .filter(entry -> !cluster.getConfig()
+                        .findRegion(entry.getKey().node())
+                        .equals(entry.getKey().region()))
+                .mapToLong(entry -> countBytes(
+                        Selection.uniteSelections(entry.getValue()),
+                        cluster.getConfig().listRegions().indexOf(entry.getKey().region())))
                 .sum();
 
         assertThat(wanByteCount).isBetween(20_000_000L, 54_000_000L);
@@ -68,9 +75,14 @@ class SkyWatchPlacementTest {
                 QueryPlan.Scan scan = query.plan().scans().get(input.index());
                 Selection selection = ScanSelections.deriveSelection(scan);
                 if (scan.table().equals(SkyWatchWorkload.DETECTIONS_TABLE)) {
-                    assertThat(selection.filter().listConstrainedColumns()).as(query.name()).isNotEmpty();
+                    assertThat(selection.filter().listConstrainedColumns())
+                            .as(query.name())
+                            .isNotEmpty();
                     for (String region : ScanStreams.resolve(scan, catalog).regions()) {
-                        query.listReplicas(0, 0).forEach(node -> selections.computeIfAbsent(new Session(node, region), _ -> new ArrayList<>()).add(selection));
+                        query.listReplicas(0, 0)
+                                .forEach(node -> selections
+                                        .computeIfAbsent(new Session(node, region), _ -> new ArrayList<>())
+                                        .add(selection));
                     }
                 }
             }
@@ -82,7 +94,8 @@ class SkyWatchPlacementTest {
         long byteCount = 0;
         for (int site : SkyWatchWorkload.listSites(regionIndex)) {
             for (int tick = 0; tick < SkyWatchTraffic.TICKS_PER_SECOND; tick++) {
-                byteCount += BatchCodec.encodeCompactly(selection.selectRows(traffic.generateDetections(site, tick))).length;
+                byteCount +=
+                        BatchCodec.encodeCompactly(selection.selectRows(traffic.generateDetections(site, tick))).length;
             }
         }
         return byteCount;

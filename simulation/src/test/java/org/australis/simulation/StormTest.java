@@ -33,7 +33,6 @@ class StormTest {
     private static final long REPLAY_DELAY_NANOS = 20 * SECOND;
 
     @Test
-    @ExpectedToFail(value = "K31", withExceptions = AssertionError.class)
     void pauseAfterHealingDelaysSingleFragmentQueriesOnlyByItsDuration() {
         verifyStorm(List.of(
                 QuerySpec.of(QueryTemplate.TUMBLE, CHAIN_REGIONS),

@@ -75,7 +75,9 @@ final class ChainLayout {
      */
     List<List<List<String>>> assignNodes(
             PlacementOptions options, List<String> inputRegions, List<List<String>> nodesByScan, boolean farApart) {
-        group = plan.hasSingleFragment() ? List.of() : connections.getGroups().findGroup(options, plan, nodesByScan, loads);
+        group = plan.hasSingleFragment()
+                ? List.of()
+                : connections.getGroups().findGroup(options, plan, nodesByScan, loads);
         int chainCount = Math.min(options.replicaCount(), config.nodes().size());
         options.regions().stream().distinct().forEach(region -> chains.add(new Chain(region, false)));
         namedChainCount = chains.size();
@@ -129,7 +131,9 @@ final class ChainLayout {
     }
 
     private boolean hasGroupOfNextChain(String node) {
-        return plan.hasSingleFragment() ? loads.getHeads().canJoinGroup(node, plan) : node.equals(findGroupNode(0, 0, chains.size()));
+        return plan.hasSingleFragment()
+                ? loads.getHeads().canJoinGroup(node, plan)
+                : node.equals(findGroupNode(0, 0, chains.size()));
     }
 
     private boolean hasReachableNode(String region) {
@@ -180,7 +184,8 @@ final class ChainLayout {
                 .preferLowest(node -> Collections.frequency(
                         chain.nodes.subList(countEarlierFragments(), chain.nodes.size()), node.name()))
                 .preferMatching(node -> node.name().equals(groupNode))
-.preferLowest(node -> plan.hasSingleFragment() ? loads.getHeads().rankNode(node.name(), plan) : 0)
+                .preferLowest(
+                        node -> plan.hasSingleFragment() ? loads.getHeads().rankNode(node.name(), plan) : 0)
                 .preferLowest(node -> loads.getLoad(node.name())
                         + connections.estimateAddedLoad(node.name(), peers)
                         + addedLoadsByNode.getOrDefault(node.name(), 0.0))

@@ -37,7 +37,11 @@ final class HeadGroups {
      *
      * @param variableLengthColumns the selected columns that can be much larger than the rest of a row
      */
-    private record ScanKey(String table, List<String> regions, List<Integer> constrainedColumns, List<Integer> variableLengthColumns) {}
+    private record ScanKey(
+            String table,
+            List<String> regions,
+            List<Integer> constrainedColumns,
+            List<Integer> variableLengthColumns) {}
 
     private final CatalogSnapshot snapshot;
     private final Map<String, List<QueryPlan>> plansByNode = new HashMap<>();
@@ -71,7 +75,8 @@ final class HeadGroups {
     }
 
     private Set<ScanKey> findKeys(QueryPlan plan) {
-        return cachedKeys.computeIfAbsent(plan, _ -> plan.scans().stream().map(this::createKey).collect(Collectors.toSet()));
+        return cachedKeys.computeIfAbsent(
+                plan, _ -> plan.scans().stream().map(this::createKey).collect(Collectors.toSet()));
     }
 
     private ScanKey createKey(QueryPlan.Scan scan) {
@@ -79,9 +84,13 @@ final class HeadGroups {
         Schema table = scan.findTableSchema();
         return new ScanKey(
                 scan.table(),
-                scan.streamPredicate() == null ? List.of() : ScanStreams.resolve(scan, snapshot).regions(),
+                scan.streamPredicate() == null
+                        ? List.of()
+                        : ScanStreams.resolve(scan, snapshot).regions(),
                 selection.filter().listConstrainedColumns(),
-                selection.columns().stream().filter(column -> table.getType(column).physicalType() == PhysicalType.BYTES).toList());
+                selection.columns().stream()
+                        .filter(column -> table.getType(column).physicalType() == PhysicalType.BYTES)
+                        .toList());
     }
 
     private static double estimateStateBytes(QueryPlan plan) {
@@ -95,7 +104,8 @@ final class HeadGroups {
         return switch (scanRoot) {
             case PlanNode.TopN _ -> 0;
             case PlanNode.WindowAggregate aggregate -> {
-                double paneCount = 1 + (double) stageLookback / Timestamps.computeGcd(aggregate.slide(), aggregate.size());
+                double paneCount =
+                        1 + (double) stageLookback / Timestamps.computeGcd(aggregate.slide(), aggregate.size());
                 yield Math.clamp(paneCount * PANE_STATE_BYTES, SCAN_STATE_BYTES, MAX_STATE_BYTES_PER_NODE / 4);
             }
             default -> SCAN_STATE_BYTES;

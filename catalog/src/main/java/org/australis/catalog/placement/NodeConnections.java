@@ -68,7 +68,7 @@ final class NodeConnections {
         return IntStream.range(0, inputs.size())
                 .mapToObj(scan -> inputs.get(scan).regions().stream()
                         .map(region -> new PartitionId(plan.scans().get(scan).table(), region))
-.map(id -> plan.hasSingleFragment() ? id.toString() : findScanNode(queryId, id))
+                        .map(id -> plan.hasSingleFragment() ? id.toString() : findScanNode(queryId, id))
                         .toList())
                 .toList();
     }

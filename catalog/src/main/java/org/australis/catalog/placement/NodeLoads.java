@@ -72,7 +72,9 @@ final class NodeLoads {
     void addQuery(QueryPlan plan, List<QueryEntry.StageAssignment> stages) {
         for (int index = 0; index < stages.size(); index++) {
             int stage = index;
-            stages.get(index).replicasByPartition().forEach(replicas -> replicas.forEach(node -> addReplica(node, plan, stage)));
+            stages.get(index)
+                    .replicasByPartition()
+                    .forEach(replicas -> replicas.forEach(node -> addReplica(node, plan, stage)));
         }
         if (!plan.hasSingleFragment()) {
             addMemberScans(plan);

@@ -1,8 +1,5 @@
 package org.australis.catalog.placement;
 
-import org.australis.engine.plan.PlanNode;
-import org.australis.core.schema.Schema;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -18,14 +15,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.QueryPlacer.Assignment;
 import org.australis.core.schema.DataType;
+import org.australis.core.schema.Schema;
 import org.australis.core.value.Durations;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Placement;
+import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.ScalarFunction;
 import org.junit.jupiter.api.Test;
@@ -159,11 +159,17 @@ class QueryPlacerTest {
         Set<String> scanConsumers = new TreeSet<>();
         for (int query = 0; query < 200; query++) {
             boolean staged = query >= 170;
-            Assignment assignment = fixture.placeQuery(placer, createPlan(staged ? 8 : 1, 1, null), createOptions(staged ? Placement.STAGED : Placement.FUSED));
-            scanConsumers.addAll(assignment.stages().getFirst().replicasByPartition().getFirst());
+            Assignment assignment = fixture.placeQuery(
+                    placer,
+                    createPlan(staged ? 8 : 1, 1, null),
+                    createOptions(staged ? Placement.STAGED : Placement.FUSED));
+            scanConsumers.addAll(
+                    assignment.stages().getFirst().replicasByPartition().getFirst());
             for (int stage = 0; stage < assignment.stages().size(); stage++) {
-                for (String node : assignment.stages().get(stage).replicasByPartition().getFirst()) {
-                    (staged ? stageLoadsByNode : headCountsByNode).merge(node, staged && stage == 0 ? 4 : 1, Integer::sum);
+                for (String node :
+                        assignment.stages().get(stage).replicasByPartition().getFirst()) {
+                    (staged ? stageLoadsByNode : headCountsByNode)
+                            .merge(node, staged && stage == 0 ? 4 : 1, Integer::sum);
                 }
             }
         }
@@ -179,10 +185,17 @@ class QueryPlacerTest {
         QueryPlan unfiltered = createPlan(1, 1, null);
         QueryPlan.Scan scan = unfiltered.scans().getFirst();
         PlanNode filter = new PlanNode.Calc(scan.root(), SITE_PREDICATE, List.of(), Schema.of());
-        QueryPlan filtered = new QueryPlan(unfiltered.schema(), List.of(new QueryPlan.Scan("t", null, filter, 0, List.of())), unfiltered.stages(), List.of(), 0, 0);
+        QueryPlan filtered = new QueryPlan(
+                unfiltered.schema(),
+                List.of(new QueryPlan.Scan("t", null, filter, 0, List.of())),
+                unfiltered.stages(),
+                List.of(),
+                0,
+                0);
 
         List<String> nodes = Stream.of(unfiltered, filtered, unfiltered, filtered)
-                .map(plan -> listNodes(ring.placeQuery(placer, plan, createOptions(2, "r01", "r07")), 0).getFirst())
+                .map(plan -> listNodes(ring.placeQuery(placer, plan, createOptions(2, "r01", "r07")), 0)
+                        .getFirst())
                 .toList();
 
         assertThat(nodes.subList(0, 2)).doesNotHaveDuplicates().isEqualTo(nodes.subList(2, 4));
@@ -190,7 +203,8 @@ class QueryPlacerTest {
 
     @Test
     void headTakesTheWholeWait() {
-        Assignment assignment = ring.placeQuery(ring.createPlacer(), createPlan(1, 1, null), createOptions(Placement.FUSED));
+        Assignment assignment =
+                ring.placeQuery(ring.createPlacer(), createPlan(1, 1, null), createOptions(Placement.FUSED));
         assertThat(assignment.scans().getFirst().deadlineNanos())
                 .isEqualTo(assignment.stages().getFirst().deadlineNanos())
                 .isEqualTo((3000 - 900 - 138) * MILLISECOND);

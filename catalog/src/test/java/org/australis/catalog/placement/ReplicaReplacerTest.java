@@ -1,6 +1,5 @@
 package org.australis.catalog.placement;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.catalog.RingCluster.SECOND;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.australis.catalog.InMemoryCatalog;
 import org.australis.catalog.RingCluster;
 import org.australis.catalog.metadata.DisplacementEntry;
@@ -160,7 +160,8 @@ class ReplicaReplacerTest {
         ReplacementSelector selector = new ReplacementSelector(RingCluster.createConfig(2, 5), catalog.getSnapshot());
         QueryEntry query = catalog.getSnapshot().get(QueryEntry.KIND, "q");
 
-        List<String> nodes = Stream.generate(() -> selector.selectNode(query, 0, 0, LOST_NODE, List.of("r01-n03", "r01-n04", "r01-n05")))
+        List<String> nodes = Stream.generate(
+                        () -> selector.selectNode(query, 0, 0, LOST_NODE, List.of("r01-n03", "r01-n04", "r01-n05")))
                 .limit(33)
                 .toList();
 

@@ -42,7 +42,9 @@ final class QueryExplainer {
                     lines,
                     PlanDescriber.describeScan(plan, index),
                     // Earlier releases stored a separate deadline for the scans of a head.
-plan.hasSingleFragment() ? assignment.stages().getFirst().deadlineNanos() : assignment.scans().get(index).deadlineNanos(),
+                    plan.hasSingleFragment()
+                            ? assignment.stages().getFirst().deadlineNanos()
+                            : assignment.scans().get(index).deadlineNanos(),
                     List.of(streams));
         }
         for (int index = 0; index < plan.stages().size(); index++) {
