@@ -61,7 +61,7 @@ public final class FragmentHost {
     private final ReaderLeases readerLeases;
     private final IngestFloors ingestFloors;
     private final FailureRecorder failures;
-    private final FirstRunTracker firstRuns = new FirstRunTracker();
+    private final FrontierCommitter frontiers;
     private final LostRecordHandler lostRecordHandler;
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
@@ -81,6 +81,7 @@ public final class FragmentHost {
         this.lostRecordHandler = lostRecordHandler;
         this.catalog = catalog;
         readerLeases = new ReaderLeases(endpoint.environment().clock());
+        frontiers = new FrontierCommitter(endpoint.environment());
         failures = new FailureRecorder(endpoint.name(), catalog);
         redoExchange = new RedoExchange(endpoint, replicas);
         resources = new StepResources(endpoint.scheduler(), endpoint.capacities());
@@ -111,7 +112,7 @@ public final class FragmentHost {
                 .register(AdminMethods.LEASE_RECORD, lease -> CompletableFuture.completedFuture(leaseRecord(lease)));
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
-        firstRuns.synchronizeCatalog(scheduler, catalog);
+        frontiers.synchronizeCatalog(catalog);
         scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
 
         FailedReplicaReporter failedReplicas = new FailedReplicaReporter(endpoint, consumerCheckpoints);
@@ -230,12 +231,11 @@ public final class FragmentHost {
         heads.retainQueries(queryIds);
         scans.retainQueries(uninterruptedIds::contains);
         failures.applyCatalog(queries, assignedFragments);
-        firstRuns.applyAssignments(assignedFragments);
+        frontiers.applyAssignments(assignedFragments);
         for (FragmentId id : List.copyOf(replicas.keySet())) {
             if (!assignedFragments.contains(id)) {
                 Objects.requireNonNull(replicas.remove(id)).close();
                 endpoint.storage().delete(id.toDirectory());
-                endpoint.environment().bootRegisters().deleteValue(id.toName());
             }
         }
         deleteUnassignedDirectories(
@@ -268,7 +268,6 @@ public final class FragmentHost {
             if (!assignedDirectories.contains(directory)
                     && Long.parseLong(name.substring(0, name.indexOf('-'))) <= maxQueryId) {
                 endpoint.storage().delete(directory);
-                endpoint.environment().bootRegisters().deleteValue(name);
             }
         }
     }
@@ -301,7 +300,7 @@ public final class FragmentHost {
                         readerLeases,
                         query,
                         id,
-                        firstRuns.recordStart(id));
+                        frontiers);
                 replicas.put(id, replica);
                 if (id.stage() == 0) {
                     firstScan.complete(null);

@@ -8,11 +8,7 @@ record FragmentId(long queryId, int stage, int partition) {
     static final String ROOT_DIRECTORY = "fragments";
 
     String toDirectory() {
-        return ROOT_DIRECTORY + "/" + toName();
-    }
-
-    String toName() {
-        return queryId + "-" + stage + "-" + partition;
+        return ROOT_DIRECTORY + "/" + queryId + "-" + stage + "-" + partition;
     }
 
     void write(WireWriter writer) {

@@ -1,122 +1,115 @@
 package org.australis.dataflow;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.australis.catalog.metadata.FailureEntry;
-import org.australis.core.io.BootRegisters;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a replica's output includes all stable output that was delivered without it being durable here: by an earlier run
- * on this node, by a peer that has since been evicted, or by the version that this one recomputes.
+ * Maintains the {@link DeliveredFrontier} of a replica. That of a last stage is durable. That of an earlier stage is only in memory,
+ * so it is incomplete after a restart. An incomplete frontier becomes complete with the stable output of input that was sent later.
  */
 final class FrontierFinality {
     private final DeployedQuery query;
     private final FragmentId id;
     private final String nodeName;
-    private List<String> replicas;
-    private boolean isFinal;
-
-    /** Has a value while the end of all such output is known, even if this replica has not reached it. */
-    private final DeliveryRegister register;
-
+    private final Consumer<DeliveredFrontier> changeListener;
+    private final long recoveredTime;
+    private DeliveredFrontier delivered;
     /** Whether this replica has joined running peers, and may not have reached their output yet. */
     private boolean isJoining;
-    /** Input that was sent after this time is beyond all such output. */
+    /** Input that was sent after this time is beyond all output that {@link #delivered} may not cover. */
     private long sinceNanos;
 
-    /** {@code isFirstRun} is whether this node has certainly not run the replica before. */
+    /** {@code recovered} is the result of {@link FrontierCommitter#recordStart}. {@code changeListener} also gets the initial value. */
     FrontierFinality(
             DeployedQuery query,
             FragmentId id,
             String nodeName,
-            BootRegisters registers,
-            boolean isFirstRun,
-            long recoveredFrontier,
+            @Nullable DeliveredFrontier recovered,
+            Consumer<DeliveredFrontier> changeListener,
             long nowNanos) {
         this.query = query;
         this.id = id;
         this.nodeName = nodeName;
-        replicas = query.getReplicas(id.stage(), id.partition());
-        isFinal = isFirstRun
-                && query.isRunning()
-                && !query.getEntry().dropped()
-                && !query.getEntry().span().isRecomputed();
+        this.changeListener = changeListener;
+        delivered = recovered != null
+                ? recovered
+                : new DeliveredFrontier(
+                        Timestamps.BEGINNING,
+                        query.isRunning()
+                                && !query.getEntry().dropped()
+                                && !query.getEntry().span().isRecomputed(),
+                        query.getReplicas(id.stage(), id.partition()));
+        recoveredTime = delivered.time();
         isJoining = query.isAddedReplica(id.stage(), id.partition(), nodeName);
         sinceNanos = nowNanos;
-        register = new DeliveryRegister(registers, id, query.getEntry());
-        DeliveryRegister.Value stored = register.findValue();
-        // Output beyond the register shows that the disk has been used without it, as on another machine.
-        if (isFirstRun || stored == null || stored.frontier() < recoveredFrontier) {
-            register.deleteValue();
-        } else {
-            // The first call of applyCatalog then finds the peers that were evicted meanwhile.
-            replicas = stored.replicas();
-        }
-        recordDelivery(recoveredFrontier);
+        changeListener.accept(delivered);
     }
 
     /** Returns the time beyond which no stable output was delivered, or null if it is unknown. */
     @Nullable
     Long findDeliveredEnd(long loggedFrontier) {
-        if (isFinal(loggedFrontier)) {
-            return loggedFrontier;
-        }
-        DeliveryRegister.Value stored = register.findValue();
-        return stored == null ? null : Math.max(stored.frontier(), loggedFrontier);
+        return delivered.isComplete() || isFinal(loggedFrontier) ? Math.max(delivered.time(), loggedFrontier) : null;
     }
 
-    /** Must precede the delivery of stable output up to {@code frontier}. */
-    void recordDelivery(long frontier) {
-        if (isFinal || register.findValue() != null) {
-            register.advanceFrontier(frontier, replicas);
-        }
-    }
-
+    /** Returns whether the output up to {@code loggedFrontier} includes all that this node and its evicted peers have delivered. */
     boolean isFinal(long loggedFrontier) {
-        return isFinal || loggedFrontier >= query.getEntry().span().to();
-    }
-
-    /** As {@link #isFinal}, but also covers what the peers had delivered before this replica was added. */
-    boolean includesDeliveredOutput(long loggedFrontier) {
-        return (isFinal && !isJoining)
+        return (delivered.isComplete() && loggedFrontier >= delivered.time())
                 || loggedFrontier >= query.getEntry().span().to();
     }
 
-    void recordStableOutput(long originNanos) {
+    /**
+     * As {@link #isFinal}, but also covers what the peers had delivered before this replica was added. {@code stateFrontier} must have
+     * reached the output of the earlier runs, since a replica that has lost only its checkpoint still has their logs.
+     */
+    boolean includesDeliveredOutput(long loggedFrontier, long stateFrontier) {
+        return (isFinal(loggedFrontier) && !isJoining && stateFrontier >= recoveredTime)
+                || loggedFrontier >= query.getEntry().span().to();
+    }
+
+    /** Must precede the delivery of stable output up to {@code frontier}, whose input was sent at {@code originNanos}. */
+    void recordStableOutput(long frontier, long originNanos) {
         isJoining &= originNanos <= sinceNanos;
-        isFinal |= originNanos > sinceNanos;
+        updateFrontier(frontier, delivered.isComplete() || originNanos > sinceNanos, delivered.replicas());
     }
 
     void applyCatalog(long loggedFrontier, long nowNanos) {
-        if (hasReachedFailure(nodeName, loggedFrontier)
+        boolean isComplete = delivered.isComplete();
+        FailureEntry ownFailure = findFinalFailure(nodeName);
+        if (ownFailure != null
+                && ownFailure.stableFrontier() <= loggedFrontier
                 && query.getFailures().entries().stream()
                         .allMatch(
                                 entry -> !entry.isOfFragment(id.stage(), id.partition()) || entry.isFrontierFinal())) {
-            isFinal = true;
+            isComplete = true;
             isJoining = false;
         }
         List<String> currentReplicas = query.getReplicas(id.stage(), id.partition());
-        long deliveredEnd = loggedFrontier;
-        for (String node : replicas) {
-            if (!currentReplicas.contains(node) && !hasReachedFailure(node, loggedFrontier)) {
-                isFinal = false;
+        long time = loggedFrontier;
+        for (String node : delivered.replicas()) {
+            if (currentReplicas.contains(node)) {
+                continue;
+            }
+            FailureEntry failure = findFinalFailure(node);
+            if (failure == null) {
+                isComplete = false;
                 sinceNanos = nowNanos;
-                FailureEntry failure = findFinalFailure(node);
-                if (failure == null) {
-                    register.deleteValue();
-                } else {
-                    deliveredEnd = Math.max(deliveredEnd, failure.stableFrontier());
-                }
+            } else {
+                time = Math.max(time, failure.stableFrontier());
             }
         }
-        replicas = currentReplicas;
-        recordDelivery(deliveredEnd);
+        updateFrontier(time, isComplete, currentReplicas);
     }
 
-    private boolean hasReachedFailure(String node, long loggedFrontier) {
-        FailureEntry failure = findFinalFailure(node);
-        return failure != null && failure.stableFrontier() <= loggedFrontier;
+    private void updateFrontier(long time, boolean isComplete, List<String> replicas) {
+        DeliveredFrontier next = new DeliveredFrontier(Math.max(time, delivered.time()), isComplete, replicas);
+        if (!next.equals(delivered)) {
+            delivered = next;
+            changeListener.accept(next);
+        }
     }
 
     private @Nullable FailureEntry findFinalFailure(String node) {

@@ -135,10 +135,7 @@ final class ReplicaDownload implements SessionHandler {
         state = finalState;
         if (checkpoint != null && !replica.isClosed()) {
             // A stopped replica emits nothing that would announce the copied output, and may need no further attempt.
-            for (int index = 0; index < outputs.size(); index++) {
-                replica.getBroadcaster(index)
-                        .announceStableFrontier(outputs.get(index).getStableFrontier());
-            }
+            replica.announceLoggedOutput();
         }
     }
 }

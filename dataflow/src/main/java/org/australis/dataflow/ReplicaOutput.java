@@ -1,37 +1,82 @@
 package org.australis.dataflow;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.stage.StageOutput;
+import org.australis.protocol.feed.MissingInput;
 import org.australis.transport.Endpoint;
 
-/** The output feeds of a stage replica, one for each partition of its consumer, with their subscribers and their digest. */
+/**
+ * The output feeds of a stage replica, one for each partition of its consumer, with their subscribers and their digest. The last
+ * stage delivers stable output only up to a durable frontier, so the end of the delivered record is known after a power loss.
+ */
 final class ReplicaOutput {
     private final List<Feed> feeds;
-    private final List<LiveBroadcaster> broadcasters;
+    private final List<DeliveryGate> gates = new ArrayList<>();
     private final OutputDigest digest;
+    private final FrontierFinality finality;
+    private final boolean isFirstRun;
 
-    /** {@code initialDigest} is that of the output before the replica's checkpoint. */
-    ReplicaOutput(Endpoint endpoint, List<Feed> feeds, long initialDigest) {
-        this.feeds = feeds;
-        broadcasters = feeds.stream()
-                .map(feed -> new LiveBroadcaster(endpoint, feed.getStableFrontier()))
-                .toList();
-        digest = new OutputDigest(initialDigest);
+    ReplicaOutput(
+            Endpoint endpoint, FrontierCommitter committer, DeployedQuery query, ReplicaStore.Recovered recovered) {
+        FragmentId id = recovered.store().getFragmentId();
+        QueryEntry entry = query.getEntry();
+        boolean isLastStage = id.stage() == entry.stages().size() - 1;
+        feeds = recovered.store().getOutputs();
+        digest = new OutputDigest(
+                recovered.checkpoint() == null ? 0 : recovered.checkpoint().digest());
+        DeliveredFrontier delivered = committer.recordStart(id, isLastStage);
+        isFirstRun = delivered == null;
+        finality = new FrontierFinality(
+                query,
+                id,
+                endpoint.name(),
+                delivered,
+                isLastStage ? frontier -> committer.putFrontier(id, frontier) : _ -> {},
+                endpoint.monotonicNanos());
+        long durableFrontier = Math.max(recovered.findSyncedEnd(), committer.getDurableFrontier(id));
+        for (Feed feed : feeds) {
+            long limit = isLastStage ? Math.max(feed.getRetainedFrom(), durableFrontier) : Timestamps.END;
+            gates.add(new DeliveryGate(
+                    endpoint.environment(),
+                    new LiveBroadcaster(endpoint, Math.min(feed.getStableFrontier(), limit)),
+                    limit,
+                    query.describeFragment(MissingInput.Cause.UNCOMMITTED, id.stage(), id.partition()),
+                    entry.stages().get(id.stage()).deadlineNanos(),
+                    entry.maxDelayNanos()));
+        }
+        if (isLastStage) {
+            committer.setCommitListener(id, () -> gates.getFirst().raiseLimit(committer.getDurableFrontier(id)));
+        }
+        announceLoggedOutput();
     }
 
-    LiveBroadcaster getBroadcaster(int partition) {
-        return broadcasters.get(partition);
+    /** Returns whether this node has certainly not run the replica before. */
+    boolean isFirstRun() {
+        return isFirstRun;
+    }
+
+    FrontierFinality getFinality() {
+        return finality;
+    }
+
+    DeliveryGate getGate(int partition) {
+        return gates.get(partition);
     }
 
     void forEachBroadcaster(Consumer<LiveBroadcaster> action) {
-        broadcasters.forEach(action);
+        gates.forEach(gate -> action.accept(gate.getBroadcaster()));
     }
 
     OutputDigest getDigest() {
@@ -40,12 +85,13 @@ final class ReplicaOutput {
 
     /** As {@link StageOutput#publishStable}. */
     void publishStable(EncodedBucket encoded, long originNanos) {
+        finality.recordStableOutput(encoded.bucket().to(), originNanos);
         digest.addBucket(encoded.bucket());
         for (int index = 0; index < feeds.size(); index++) {
             Segment segment = encoded.segments().get(index);
             if (segment.to() > feeds.get(index).getStableFrontier()) {
                 feeds.get(index).accept(segment, true);
-                broadcasters.get(index).publish(segment, originNanos, false);
+                gates.get(index).publishStable(segment, originNanos);
             }
         }
     }
@@ -56,9 +102,28 @@ final class ReplicaOutput {
             if (!feeds.get(index).confirm(span, digests[index])) {
                 return false;
             }
-            broadcasters.get(index).publishConfirmation(span, digests[index]);
+            finality.recordStableOutput(span.to(), OriginTimeline.NO_ORIGIN);
+            gates.get(index).publishConfirmation(span, digests[index]);
         }
         digest.addDigest(Arrays.stream(digests).sum());
         return true;
+    }
+
+    /** Announces stable output that the logs have recovered or copied. */
+    void announceLoggedOutput() {
+        for (int index = 0; index < feeds.size(); index++) {
+            long frontier = feeds.get(index).getStableFrontier();
+            finality.recordStableOutput(frontier, OriginTimeline.NO_ORIGIN);
+            gates.get(index).announceStableFrontier(frontier);
+        }
+    }
+
+    /** Declares why the replica has stopped or, with an empty {@code reason}, that it has not. */
+    void announceFailure(String reason) {
+        gates.forEach(gate -> gate.announceFailure(reason));
+    }
+
+    void close() {
+        gates.forEach(DeliveryGate::close);
     }
 }

@@ -27,7 +27,12 @@ final class ReplicaStore {
     private static final FileFormat FORMAT = FileFormats.REPLICA_CHECKPOINT;
 
     /** A store and the checkpoint found in it, which is null if there is no intact one. */
-    record Recovered(ReplicaStore store, @Nullable Checkpoint checkpoint) {}
+    record Recovered(ReplicaStore store, @Nullable Checkpoint checkpoint) {
+        /** Returns the time up to which the output logs were synced. */
+        long findSyncedEnd() {
+            return Math.max(store.getSavedOutputEnd(), checkpoint == null ? Timestamps.BEGINNING : checkpoint.cursor());
+        }
+    }
 
     private final FragmentId id;
     private final List<Feed> outputs = new ArrayList<>();

@@ -77,7 +77,7 @@ final class ReplicaUpload implements SessionHandler {
                 output++) {
             long from = Math.max(
                     checkpoint.retainedFrom().get(output), request.outputEnds().get(output));
-            cursors.add(replica.openCursor(output, from, replica.findUploadEnd(checkpoint)));
+            cursors.add(replica.openCursor(output, from, replica.findUploadEnd(checkpoint), List::of));
         }
         sender = new BacklogSender(scheduler, session, new CursorSequence(cursors));
         sender.onWritable();

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
@@ -82,14 +83,12 @@ final class StageReplica implements FeedProvider, StageOutput {
             ReaderLeases readerLeases,
             DeployedQuery query,
             FragmentId id,
-            boolean isFirstRun) {
+            FrontierCommitter committer) {
         this.endpoint = endpoint;
         this.runtime = runtime;
         this.failures = failures;
         this.query = query;
         this.id = id;
-        mayHaveStaleReport = !isFirstRun;
-        long startNanos = endpoint.monotonicNanos();
         step = new QueryPlan.StageInput(false, id.stage());
         program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
@@ -100,15 +99,9 @@ final class StageReplica implements FeedProvider, StageOutput {
         Checkpoint checkpoint = recovered.checkpoint();
         store = recovered.store();
         idleState = createState(checkpoint, !query.getEntry().dropped() && failures.findFailure(query, id) == null);
-        finality = new FrontierFinality(
-                query,
-                id,
-                endpoint.name(),
-                endpoint.environment().bootRegisters(),
-                isFirstRun,
-                getLoggedFrontier(),
-                startNanos);
-        output = new ReplicaOutput(endpoint, store.getOutputs(), checkpoint == null ? 0 : checkpoint.digest());
+        output = new ReplicaOutput(endpoint, committer, query, recovered);
+        finality = output.getFinality();
+        mayHaveStaleReport = !output.isFirstRun();
         checkpoints = new CheckpointWriter(
                 endpoint, store, consumerCheckpoints, readerLeases, query, step, idleState.getOutputFrontier());
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
@@ -175,7 +168,7 @@ final class StageReplica implements FeedProvider, StageOutput {
                 && lacksReleasedOutput()
                 && (recovery.hasNoPeerWithLaterState() || query.isContinuedAt(getLoggedFrontier()))) {
             getFeeds().getFirst().skipDamagedSpan(query.findReleasedEnd());
-            getBroadcaster(0).announceStableFrontier(getLoggedFrontier());
+            announceLoggedOutput();
         }
         if ((run != null || unsavedCopy != null || isStateUsable()) && checkpoints.tryBeginSave(getStableFrontier())) {
             runWithStableState(this::saveCheckpoint);
@@ -187,10 +180,13 @@ final class StageReplica implements FeedProvider, StageOutput {
         }
     }
 
+    void announceLoggedOutput() {
+        output.announceLoggedOutput();
+    }
+
     /** Continues from a peer's state, which the output logs must reach, unless the stable lane has passed it. */
     void adoptState(Checkpoint copy) {
-        finality.recordDelivery(getLoggedFrontier());
-        output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(getLoggedFrontier()));
+        announceLoggedOutput();
         if (run == null) {
             restoreState(copy);
         } else {
@@ -274,6 +270,10 @@ final class StageReplica implements FeedProvider, StageOutput {
                         stalledOn.isEmpty()
                                 ? feed.getMissingAtLiveFrontier()
                                 : MissingInputs.mergeSilentInput(stalledOn));
+        List<MissingInput> overdueOutput = output.getGate(0).describeOverdueOutput();
+        if (status.state() == FeedState.STABLE && !overdueOutput.isEmpty()) {
+            status = new StageRun.Status(FeedState.TENTATIVE, overdueOutput);
+        }
         boolean isTrimmed = run != null && run.isInputTrimmed();
         return new ClusterStatus.FragmentStatus(
                 id.queryId(),
@@ -294,7 +294,8 @@ final class StageReplica implements FeedProvider, StageOutput {
                 getStableState().getErrorCount(),
                 isTrimmed ? ClusterStatus.FragmentStatus.TRIMMED_INPUT : failure,
                 isFinished,
-                finality.includesDeliveredOutput(getLoggedFrontier()),
+                finality.includesDeliveredOutput(
+                        getLoggedFrontier(), run == null ? getLoggedFrontier() : getStableFrontier()),
                 repairer.findUnresolvedDamageStart() != Timestamps.END,
                 status.state() == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }
@@ -366,26 +367,30 @@ final class StageReplica implements FeedProvider, StageOutput {
         closeRun();
         recovery.close();
         repairer.close();
-        output.forEachBroadcaster(LiveBroadcaster::close);
+        output.close();
         store.close();
     }
 
     @Override
     public LiveBroadcaster getBroadcaster(int partition) {
-        return output.getBroadcaster(partition);
+        return output.getGate(partition).getBroadcaster();
     }
 
     @Override
     public Transfer createTransfer(Session session, int partition, Span span) {
-        return new BacklogSender(endpoint.scheduler(), session, openCursor(partition, span.from(), span.to()))
+        return new BacklogSender(
+                        endpoint.scheduler(),
+                        session,
+                        openCursor(partition, span.from(), span.to(), output.getGate(partition)::labelFetchedSegment))
                 ::onWritable;
     }
 
-    BacklogSender.Cursor openCursor(int partition, long from, long to) {
+    BacklogSender.Cursor openCursor(int partition, long from, long to, Function<Segment, List<Segment>> labeler) {
         return new FeedCursor(
                 store.getOutputs().get(partition),
                 from,
                 to,
+                labeler,
                 this::isClosed,
                 time -> repairer.findLostEnd(partition, time),
                 this::onFailure);
@@ -393,19 +398,17 @@ final class StageReplica implements FeedProvider, StageOutput {
 
     @Override
     public void publishStable(EncodedBucket encoded, long originNanos) {
-        finality.recordStableOutput(originNanos);
-        finality.recordDelivery(Math.max(encoded.bucket().to(), getLoggedFrontier()));
         output.publishStable(encoded, originNanos);
     }
 
     @Override
     public void pushTentative(int partition, Segment segment, long originNanos, boolean isRevision) {
-        output.getBroadcaster(partition).publish(segment, originNanos, isRevision);
+        output.getGate(partition).pushTentative(segment, originNanos, isRevision);
     }
 
     @Override
     public boolean confirm(Span span, long[] digests) {
-        finality.recordDelivery(span.to());
+
         return output.confirmSpan(span, digests);
     }
 
@@ -501,7 +504,7 @@ final class StageReplica implements FeedProvider, StageOutput {
         }
         failure = "";
         checkpoints.requestCheckpoint();
-        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(""));
+        output.announceFailure("");
         return true;
     }
 
@@ -557,7 +560,7 @@ final class StageReplica implements FeedProvider, StageOutput {
         }
         finishComputing();
         failure = "";
-        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(""));
+        output.announceFailure("");
         setStalledOn(getStableFrontier() < end ? describeOwnAbsence() : List.of());
         return true;
     }
@@ -590,7 +593,7 @@ final class StageReplica implements FeedProvider, StageOutput {
 
     @Override
     public void setProducerFailure(@Nullable String reason) {
-        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(Objects.requireNonNullElse(reason, "")));
+        output.announceFailure(Objects.requireNonNullElse(reason, ""));
         if (reason != null && (query.getEntry().dropped() || !query.isRunning())) {
             endRun();
         }
@@ -645,7 +648,7 @@ final class StageReplica implements FeedProvider, StageOutput {
         closeRun();
         checkpoints.requestCheckpoint();
         setStalledOn(describeOwnAbsence());
-        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(isAnnounced ? reason : ""));
+        output.announceFailure(isAnnounced ? reason : "");
     }
 
     private List<MissingInput> describeOwnAbsence() {

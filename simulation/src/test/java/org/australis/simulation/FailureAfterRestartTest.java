@@ -10,15 +10,33 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of a query that has failed while it caught up after a restart. */
 class FailureAfterRestartTest extends FailingQueryFixture {
+    enum Fault {
+        CRASH,
+        POWER_LOSS,
+        DAMAGED_FRONTIERS;
+
+        void applyTo(SimulatedProcess process) {
+            if (this == CRASH) {
+                process.crash();
+            } else {
+                process.powerOff();
+            }
+            if (this == DAMAGED_FRONTIERS) {
+                process.getDisk().corruptFile("delivered-frontiers");
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 3", "1, 25", "2, 3", "2, 25"})
     void replacementAfterAKillContinuesAtTheEndOfTheRecord(int parallelism, int secondCount) {
@@ -48,7 +66,6 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N542", withExceptions = AssertionError.class)
     void replacementAfterARebootContinuesAtTheEndOfTheRecord() {
         createQuery(PAIRS);
         sendSeconds(3);
@@ -58,7 +75,6 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N702", withExceptions = AssertionError.class)
     void queryThatWasCreatedWhileAReplicaWasDownIsReplacedWithoutAGap() {
         SimulatedProcess process =
                 script.world.getProcess(script.listNodeNames().getLast());
@@ -72,10 +88,10 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     @Test
-    void replacementAfterARebootLeavesAGapOnlyIfItGivesAStart() {
+    void replacementAfterTheLossOfTheDeliveredFrontiersLeavesAGapOnlyIfItGivesAStart() {
         createQuery(PAIRS);
         sendSeconds(3);
-        failDuringRestart(SimulatedProcess::powerOff);
+        failDuringRestart(Fault.DAMAGED_FRONTIERS::applyTo);
 
         assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT))
                 .hasMessageContaining("give a start to accept the gap");
@@ -87,26 +103,43 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void replacementKeepsTheRowsThatARunWithMoreMemoryDelivered(boolean isReboot) {
-        int deliveredEnd = failBeforeDeliveredEnd(isReboot);
+    @EnumSource(Fault.class)
+    void replacementKeepsTheRowsThatARunWithMoreMemoryDelivered(Fault fault) {
+        int deliveredEnd = failBeforeDeliveredEnd(fault);
         script.cluster.executeSql(REPLACEMENT_WITH_START);
 
         assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
-                .isEqualTo((isReboot ? nextSecond : deliveredEnd) * SECOND);
+                .isEqualTo((fault == Fault.DAMAGED_FRONTIERS ? nextSecond : deliveredEnd) * SECOND);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Fault.class)
+    void replacementIsRefusedUntilTheDeliveredRowsAreRecomputed(Fault fault) {
+        failBeforeDeliveredEnd(fault);
+
+        assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT)).hasMessageContaining("give a start");
+
+        listReplicas().forEach(node -> setHeap(node, 16 * SMALL_HEAP_BYTES));
+        script.world.runFor(10 * SECOND);
+        script.cluster.executeSql("ALTER QUERY q RESUME");
+        script.cluster.executeSql(REPLACEMENT);
+        assertThat(readCompleteRecord()).hasSize(nextSecond - 1 + BURST_ROW_COUNT * BURST_ROW_COUNT);
     }
 
     @Test
-    @ExpectedToFail(value = "N701", withExceptions = AssertionError.class)
-    void replacementIsRefusedIfTheDeliveredRowsCannotBeRecomputed() {
-        failBeforeDeliveredEnd(false);
+    void replacementIsRefusedAfterARollbackOfTheReplicasDisks() {
+        assertRefusalAfterRollback(SimulatedProcess::crash);
+    }
 
-        assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT)).hasMessageContaining("give a start");
+    @Test
+    @ExpectedToFail(value = "N830", withExceptions = AssertionError.class)
+    void replacementIsRefusedAfterARollbackWithAReboot() {
+        assertRefusalAfterRollback(SimulatedProcess::powerOff);
     }
 
     @Test
     void replacementIsRefusedIfAnEarlierVersionCannotBeContinued() {
-        failBeforeDeliveredEnd(true);
+        failBeforeDeliveredEnd(Fault.DAMAGED_FRONTIERS);
         script.cluster.executeSql(REPLACEMENT_WITH_START);
         sendSeconds(10);
 
@@ -115,7 +148,7 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     /** Delivers a burst, and restarts the replicas without their files and with too little memory for it. Returns the delivered second. */
-    private int failBeforeDeliveredEnd(boolean isReboot) {
+    private int failBeforeDeliveredEnd(Fault fault) {
         script.listNodeNames().forEach(node -> setHeap(node, 16 * SMALL_HEAP_BYTES));
         script.world.runFor(10 * SECOND);
         RecordReader reader = createQuery(PAIRS);
@@ -124,12 +157,34 @@ class FailureAfterRestartTest extends FailingQueryFixture {
         int deliveredEnd = nextSecond;
         List<SimulatedProcess> processes =
                 listReplicas().stream().map(script.world::getProcess).toList();
-        processes.forEach(isReboot ? SimulatedProcess::powerOff : SimulatedProcess::crash);
+        processes.forEach(fault::applyTo);
         processes.forEach(process -> process.setCapacities(createCapacities(SMALL_HEAP_BYTES)));
         listReplicas().forEach(this::eraseFragments);
         sendSeconds(10);
         assertThat(script.showQueries().getFirst()).contains("failed");
         return deliveredEnd;
+    }
+
+    private void assertRefusalAfterRollback(Consumer<SimulatedProcess> fault) {
+        script.listNodeNames().forEach(node -> setHeap(node, 16 * SMALL_HEAP_BYTES));
+        script.world.runFor(10 * SECOND);
+        RecordReader reader = createQuery(PAIRS);
+        sendSeconds(1);
+        List<SimulatedProcess> processes =
+                listReplicas().stream().map(script.world::getProcess).toList();
+        List<SimulatedDisk> backups =
+                processes.stream().map(process -> process.getDisk().copy()).toList();
+        sendBurst();
+        script.waitUntilStable(reader, nextSecond);
+        processes.forEach(fault);
+        for (int index = 0; index < processes.size(); index++) {
+            processes.get(index).restoreDisk(backups.get(index));
+            processes.get(index).setCapacities(createCapacities(SMALL_HEAP_BYTES));
+            processes.get(index).restart();
+        }
+        script.world.runUntil(() -> script.showQueries().getFirst().contains("failed"), 30 * SECOND);
+
+        assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT)).hasMessageContaining("give a start");
     }
 
     /** Applies {@code fault} to all nodes when the burst is committed, and no replica has read it. */

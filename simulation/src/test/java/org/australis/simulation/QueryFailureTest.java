@@ -182,7 +182,6 @@ class QueryFailureTest {
         assertThat(reader.getStableRows()).hasSize(19 + BURST_ROW_COUNT + 5 * 1500 + 74);
     }
 
-    /** The restarted replicas cannot know how far their first run came, so the boundary must be a fence. */
     @Test
     void replacementAfterACrashAndAnEarlierFailureRedefinesNoDeliveredRow() {
         script.listNodeNames().forEach(node -> setHeap(node, 16 * SMALL_HEAP_BYTES));
@@ -197,8 +196,9 @@ class QueryFailureTest {
         replicas.forEach(node -> setHeap(node, SMALL_HEAP_BYTES));
         script.world.runFor(8 * SECOND);
         assertThat(showQuery()).contains("failed");
-        script.cluster.executeSql(
-                "CREATE OR REPLACE QUERY q AS SELECT amount AS first_amount, amount AS second_amount FROM readings");
+        assertThatThrownBy(() -> script.cluster.executeSql(FailingQueryFixture.REPLACEMENT))
+                .hasMessageContaining("has delivered stable rows up to 1970-01-01T00:00:14Z");
+        script.cluster.executeSql(FailingQueryFixture.REPLACEMENT_WITH_START);
         assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
                 .isGreaterThanOrEqualTo(14 * SECOND);
     }

@@ -26,6 +26,7 @@ final class RecordReader implements QueryListener {
     private Schema schema = Schema.of();
     private long from = Timestamps.END;
     private long frontier = Timestamps.BEGINNING;
+    private int tentativeEventCount;
     private String failure = "";
     private FeedState state = FeedState.STABLE;
 
@@ -66,6 +67,7 @@ final class RecordReader implements QueryListener {
             frontier = stable.to();
             rows.addAll(Row.listRows(stable.rows(), schema));
         } else if (event instanceof QueryEvent.Tentative tentative) {
+            tentativeEventCount++;
             tentativeRows.addAll(Row.listRows(tentative.rows(), schema));
         } else if (event instanceof QueryEvent.Undo undo) {
             tentativeRows.removeIf(row -> row.time() >= undo.from() && row.time() < undo.to());
@@ -95,6 +97,10 @@ final class RecordReader implements QueryListener {
     /** Returns the values of each stable row as text, such as {@code [1, null]}. */
     List<String> formatStableValues() {
         return rows.stream().map(row -> row.values().toString()).toList();
+    }
+
+    int getTentativeEventCount() {
+        return tentativeEventCount;
     }
 
     String getFailure() {

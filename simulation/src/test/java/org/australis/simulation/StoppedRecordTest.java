@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
@@ -97,7 +98,10 @@ class StoppedRecordTest extends FailingQueryFixture {
         }
         script.world.runFor(10 * SECOND);
         assertThat(script.showQueries().getFirst()).contains("failed");
-        script.cluster.executeSql(REPLACEMENT);
+
+        assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT))
+                .hasMessageContaining("has delivered stable rows");
+        script.cluster.executeSql(REPLACEMENT_WITH_START);
 
         assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
                 .isGreaterThanOrEqualTo(nextSecond * SECOND);

@@ -31,6 +31,8 @@ public final class FileFormats {
     /** In version 2, held rows can end with a cursor, and a segment without bytes abandons its span. */
     public static final FileFormat DURABLE_SPOOL = new FileFormat("ADSP", 2, 1);
 
+    public static final FileFormat DELIVERED_FRONTIERS = new FileFormat("ADFR", 1);
+
     public static final FileFormat TEMPORARY_SPOOL = new FileFormat("ASPL", 1);
 
     /** A snapshot of version 2 can have key tolerances, and a file of version 3 divided batches. */
@@ -46,6 +48,7 @@ public final class FileFormats {
             REPLICA_CHECKPOINT,
             OUTPUT_LOG,
             OVERLAY_SPILL,
+            DELIVERED_FRONTIERS,
             DURABLE_SPOOL,
             TEMPORARY_SPOOL,
             ALERT_STATE);

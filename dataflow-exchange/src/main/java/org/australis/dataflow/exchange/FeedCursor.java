@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
@@ -20,6 +21,7 @@ public final class FeedCursor implements BacklogSender.Cursor {
 
     private final Feed feed;
     private final long end;
+    private final Function<Segment, List<Segment>> labeler;
     private final BooleanSupplier isClosed;
     private final LongUnaryOperator lostEndFinder;
     private final Consumer<RuntimeException> failureListener;
@@ -27,14 +29,17 @@ public final class FeedCursor implements BacklogSender.Cursor {
     private long prefetchedEnd = Timestamps.BEGINNING;
 
     /** Creates a cursor on a feed that stays readable until {@code isClosed}. A read error goes to {@code failureListener}, unless the
-     * feed has quarantined the span; {@code lostEndFinder} maps a damaged time to the end of its lost span, or to itself if it is not lost. */
+     * feed has quarantined the span; {@code lostEndFinder} maps a damaged time to the end of its lost span, or to itself if it is not lost.
+     * {@code labeler} maps a stored segment to those that are sent. */
     public FeedCursor(
             Feed feed,
             long from,
             long to,
+            Function<Segment, List<Segment>> labeler,
             BooleanSupplier isClosed,
             LongUnaryOperator lostEndFinder,
             Consumer<RuntimeException> failureListener) {
+        this.labeler = labeler;
         this.isClosed = isClosed;
         this.lostEndFinder = lostEndFinder;
         this.failureListener = failureListener;
@@ -79,7 +84,9 @@ public final class FeedCursor implements BacklogSender.Cursor {
         try {
             stepEnd = feed.findStepEnd(position, end, Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP));
             for (Segment segment : feed.read(position, stepEnd)) {
-                session.send(new FeedMessage.Data(segment, OriginTimeline.NO_ORIGIN, true)::write);
+                for (Segment part : labeler.apply(segment)) {
+                    session.send(new FeedMessage.Data(part, OriginTimeline.NO_ORIGIN, true)::write);
+                }
             }
         } catch (AustralisException | UncheckedIOException exception) {
             List<Span> damage = feed.findDamagedSpans(position, stepEnd);

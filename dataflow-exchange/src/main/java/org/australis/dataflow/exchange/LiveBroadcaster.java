@@ -140,13 +140,22 @@ public final class LiveBroadcaster {
 
     /** Pushes a segment, unless it is stable backlog, which is only announced. */
     public void publish(Segment segment, long originNanos, boolean isRevision) {
+        if (!segment.isStable() || selectForPush(segment, originNanos)) {
+            pushSegment(segment, originNanos, isRevision);
+        } else {
+            announceStableFrontier(segment.to());
+        }
+    }
+
+    /** Returns false if the next stable segment is backlog. Each stable segment must be passed once, in order. */
+    public boolean selectForPush(Segment segment, long originNanos) {
+        pushedLastStableSegment = originNanos != OriginTimeline.NO_ORIGIN
+                || (pushedLastStableSegment && (segment.getRowCount() == 0 || segment.to() == Timestamps.END));
+        return pushedLastStableSegment;
+    }
+
+    public void pushSegment(Segment segment, long originNanos, boolean isRevision) {
         if (segment.isStable()) {
-            pushedLastStableSegment = originNanos != OriginTimeline.NO_ORIGIN
-                    || (pushedLastStableSegment && (segment.getRowCount() == 0 || segment.to() == Timestamps.END));
-            if (!pushedLastStableSegment) {
-                announceStableFrontier(segment.to());
-                return;
-            }
             stableFrontier = Math.max(stableFrontier, segment.to());
         }
         if (segment.to() > liveFrontier) {
@@ -165,6 +174,10 @@ public final class LiveBroadcaster {
             pushedLastStableSegment = true;
             publish(Segment.create(stableFrontier, frontier, Batch.EMPTY, List.of()), OriginTimeline.NO_ORIGIN, false);
         }
+    }
+
+    public long getLiveFrontier() {
+        return liveFrontier;
     }
 
     public long getStableFrontier() {

@@ -217,7 +217,11 @@ final class BlockerDiagnosis {
         }
         return switch (input.cause()) {
             case BACKLOG -> new Blocker(input, Cause.RECOVERY, "the backlog is being transferred or processed");
-            case UNCOMMITTED -> new Blocker(input, Cause.RECOVERY, "the ingest members have not committed it yet");
+            case UNCOMMITTED ->
+                input.fragment().isEmpty()
+                        ? new Blocker(input, Cause.RECOVERY, "the ingest members have not committed it yet")
+                        : new Blocker(
+                                input, Cause.DISK, "the replicas have not synced the end of their stable output yet");
             case ABSENT, PAUSED, SILENT ->
                 new Blocker(input, Cause.LINK, "all nodes answer, but the input does not reach the query's replicas");
         };

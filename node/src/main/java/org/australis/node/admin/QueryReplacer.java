@@ -129,7 +129,7 @@ final class QueryReplacer {
             boolean hasContinuation,
             CatalogDraft draft) {
         return Futures.prefixError(
-                findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
+                findRecordEnd(statement, draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
                     requireNoGap(statement, draft, oldVersion, candidate, recordEnd);
                     requireRetainedHistory(draft, oldVersion, candidate);
                     return putVersions(draft, oldVersion, candidate, recordEnd, hasContinuation);
@@ -230,13 +230,19 @@ final class QueryReplacer {
      * Returns the end of a failed version's record, or {@code Timestamps.END} if it is unknown. The last stage knows it best:
      * another fragment may be unable to reach the frontier of the failed one.
      */
-    private CompletableFuture<Long> findRecordEnd(CatalogSnapshot snapshot, QueryEntry version) {
+    private CompletableFuture<Long> findRecordEnd(
+            Statement.CreateQuery statement, CatalogSnapshot snapshot, QueryEntry version) {
         QueryFailures failures = QueryFailures.read(snapshot, version);
         if (failures.findQueryFailure() == null) {
             return CompletableFuture.completedFuture(Timestamps.END);
         }
-        return RecordReplicas.fetchStatuses(version, statusFetcher)
-                .thenApply(outputs -> computeRecordEnd(failures, outputs));
+        return RecordReplicas.fetchStatuses(version, statusFetcher).thenApply(outputs -> {
+            long recordEnd = computeRecordEnd(failures, outputs);
+            if (recordEnd != Timestamps.END && !(statement.options().start() instanceof StartOption.At)) {
+                RecordReplicas.requireDeliveredOutput(version, outputs, recordEnd);
+            }
+            return recordEnd;
+        });
     }
 
     private static long computeRecordEnd(QueryFailures failures, List<FragmentStatus> outputs) {

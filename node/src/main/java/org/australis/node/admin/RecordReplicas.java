@@ -54,6 +54,25 @@ final class RecordReplicas {
         });
     }
 
+    /**
+     * Throws CONFLICT if every replica has lost stable rows that it had delivered, and has failed before it could compute them again.
+     * Other SQL must not replace them, so it would begin after a gap.
+     */
+    static void requireDeliveredOutput(QueryEntry version, List<FragmentStatus> outputs, long recordEnd) {
+        long frontier = outputs.stream()
+                .mapToLong(FragmentStatus::stableFrontier)
+                .reduce(version.computeRecordStart(), Math::max);
+        if (frontier < recordEnd
+                && outputs.stream().filter(FragmentStatus::hasStopped).count()
+                        == version.listOutputNodes().size()) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "query " + version.name() + " has delivered stable rows up to " + Timestamps.format(recordEnd)
+                            + ", but failed at " + Timestamps.format(frontier)
+                            + " when it computed them again; resume the query with more memory first, or give a start to accept the gap");
+        }
+    }
+
     /** Throws CONFLICT if none of {@code outputs} is durable up to {@code recordEnd}, so that {@code version} still needs its input. */
     static void requireNoPendingOutput(QueryEntry version, List<FragmentStatus> outputs, long recordEnd) {
         long end = Math.min(recordEnd, version.span().to());
