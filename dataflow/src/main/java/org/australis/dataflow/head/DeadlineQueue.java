@@ -1,10 +1,14 @@
 package org.australis.dataflow.head;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
@@ -18,6 +22,11 @@ final class DeadlineQueue {
     private final PriorityQueue<LiveSpan> pendingSpans =
             new PriorityQueue<>(Comparator.comparingLong(LiveSpan::originNanos));
 
+    /** The recent spans that were sent long after another source's of the same time, oldest first, and by their start. */
+    private final ArrayDeque<LiveSpan> laggingSpans = new ArrayDeque<>();
+
+    private final NavigableMap<Long, LiveSpan> laggingSpansByStart = new TreeMap<>();
+
     DeadlineQueue(long deadlineNanos) {
         timeline = new OriginTimeline(deadlineNanos);
     }
@@ -25,6 +34,14 @@ final class DeadlineQueue {
     /** Returns the origins of the input as of the last {@link #reportInput}. */
     OriginTimeline getTimeline() {
         return timeline;
+    }
+
+    /** Like {@link OriginTimeline#findOrigin}, but prefers the origin of a lagging source, for which a trailing lane has waited. */
+    long findLastOrigin(long time) {
+        Map.Entry<Long, LiveSpan> lagging = laggingSpansByStart.floorEntry(time);
+        return lagging != null && lagging.getValue().to() > time
+                ? lagging.getValue().originNanos()
+                : timeline.findOrigin(time);
     }
 
     void addLiveSpan(BitSet streams, long from, long to, long originNanos) {
@@ -41,9 +58,17 @@ final class DeadlineQueue {
             if (span.originNanos() > nowNanos - timeline.getDeadlineNanos()) {
                 lanes.recordLiveInput(span.streams(), span.to());
             }
+            if (timeline.findOrigin(span.to() - 1) < span.originNanos() - timeline.getDeadlineNanos() / 4) {
+                laggingSpans.add(span);
+                laggingSpansByStart.put(span.from(), span);
+            }
             pendingSpans.add(span);
         }
         arrivals.clear();
+        while (!laggingSpans.isEmpty() && laggingSpans.element().originNanos() < nowNanos - LaneSet.HORIZON / 2) {
+            LiveSpan expired = laggingSpans.remove();
+            laggingSpansByStart.remove(expired.from(), expired);
+        }
         timeline.advanceClock(nowNanos);
         long stableFrontier = lanes.getStableLane().getFrontier();
         while (!pendingSpans.isEmpty()

@@ -40,7 +40,6 @@ final class Head implements StageRun, LaneMemory.Holder {
     /** The stable frontier of a restored state, which may be of any age, or {@code BEGINNING}. */
     private final long restoredFrontier;
 
-    private long reportedLiveNanos;
     private boolean isClosed;
 
     Head(
@@ -194,9 +193,7 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public long takeBusyNanos() {
-        long previousNanos = reportedLiveNanos;
-        reportedLiveNanos = driver.getExecutor().getLiveNanos();
-        return reportedLiveNanos - previousNanos;
+        return driver.getExecutor().takeLoopNanos();
     }
 
     @Override
@@ -227,7 +224,7 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public long getSnapshotBytes() {
-        return 0;
+        return states.countSnapshotBytes();
     }
 
     @Override

@@ -5,4 +5,18 @@ import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.lane.StepResources;
 
 /** What the heads of one node share. */
-record HeadContext(Environment environment, StepResources resources, HeadTicker ticker, InputProvider input) {}
+record HeadContext(
+        Environment environment,
+        StepResources resources,
+        HeadTicker ticker,
+        BacklogAdmission admission,
+        InputProvider input) {
+    HeadContext(Environment environment, StepResources resources, InputProvider input) {
+        this(
+                environment,
+                resources,
+                new HeadTicker(environment),
+                new BacklogAdmission(environment, resources.memory()),
+                input);
+    }
+}

@@ -17,7 +17,7 @@ public final class HeadHost {
     private final Map<Long, ScanErrorCounter> scanErrorsByQuery = new TreeMap<>();
 
     public HeadHost(Environment environment, StepResources resources, InputProvider input) {
-        context = new HeadContext(environment, resources, new HeadTicker(environment), input);
+        context = new HeadContext(environment, resources, input);
     }
 
     /** Returns the runtime of a replica of {@code query}, which has one fragment. */

@@ -45,8 +45,6 @@ final class LaneDriver implements StepExecutor.Listener {
     /** While there are any, the stable lane warms up instead of skipping confirmed output. */
     private final ArrayDeque<Runnable> stateWaiters = new ArrayDeque<>();
 
-    private long committedFrontier = Timestamps.BEGINNING;
-    private long lastCommitNanos;
     private long newestOutputOriginNanos = OriginTimeline.NO_ORIGIN;
     private boolean isClosed;
 
@@ -63,12 +61,12 @@ final class LaneDriver implements StepExecutor.Listener {
         this.output = output;
         this.scanErrors = scanErrors;
         clock = context.environment().clock();
-        lastCommitNanos = clock.monotonicNanos();
-        executor = new StepExecutor(context.environment(), context.resources(), context.ticker(), this);
+
+        executor = new StepExecutor(context, this);
         states = new LaneStates(union, program, state, context.resources().memory(), executor, clock.monotonicNanos());
         lanes = states.getLanes();
-        policy = new StepPolicy(context.environment(), lanes, union.getTimeline(), outputGrid);
-        confirmer = new OutputConfirmer(states, union, output, scanErrors);
+        policy = new StepPolicy(context.environment(), lanes, union.getDeadlines(), outputGrid);
+        confirmer = new OutputConfirmer(context.environment().timeouts(), states, union, output, scanErrors);
     }
 
     LaneStates getStates() {
@@ -87,10 +85,8 @@ final class LaneDriver implements StepExecutor.Listener {
     /** Returns whether the stable lane has read all committed input, and none is about to commit. */
     boolean isStableLaneBlocked() {
         return lanes.getStableLane().isBetweenSteps()
-                && clock.monotonicNanos()
-                                - Math.max(
-                                        lastCommitNanos, lanes.getStableLane().getLastStepNanos())
-                        > BLOCKED_NANOS;
+                && !confirmer.isInputCommitting()
+                && clock.monotonicNanos() - lanes.getStableLane().getLastStepNanos() > BLOCKED_NANOS;
     }
 
     /** See {@link SUnion#tryUpdateStreams}. */
@@ -119,10 +115,7 @@ final class LaneDriver implements StepExecutor.Listener {
             long now = clock.monotonicNanos();
             union.getDeadlines().reportInput(lanes, now);
             context.ticker().requestTickAt(union.getDeadlines().findNextDeadline());
-            if (union.getStableFrontier() > committedFrontier) {
-                committedFrontier = union.getStableFrontier();
-                lastCommitNanos = now;
-            }
+            confirmer.advanceClock(now);
             runStateWaiters();
             confirmOutput();
             while (!isClosed) {
@@ -188,6 +181,7 @@ final class LaneDriver implements StepExecutor.Listener {
             if (!isClosed && chunk.boundary() == step.getEnd()) {
                 state.endStep();
                 lanes.recordStep(step.getLane(), step.getEnd(), clock.monotonicNanos());
+                LOG.trace("{} has advanced {}", state.getProgram().getStage().name(), step.getLane());
             }
         });
     }
@@ -310,15 +304,19 @@ final class LaneDriver implements StepExecutor.Listener {
                         inputs.getIndex());
     }
 
-    /** The stable lane stops where output can be confirmed, unless the input is not about to commit up to its end. */
+    /** The stable lane does not warm up for output that it need not compute. */
     private long findStableStepLimit() {
-        boolean isCommitting = clock.monotonicNanos() - lastCommitNanos <= BLOCKED_NANOS;
-        long limit = confirmer.findConfirmableStart(isCommitting ? Timestamps.END : union.getStableFrontier());
+
+        long limit = confirmer.findConfirmableStart();
         return limit > lanes.getStableLane().getFrontier() || isWarmUpAwaited() ? limit : Timestamps.BEGINNING;
     }
 
     private void publishOutput(LaneState state, EncodedBucket bucket, ErrorCounts errors) {
-        long originNanos = union.getTimeline().findOrigin(bucket.bucket().from());
+        long from = bucket.bucket().from();
+        boolean isFirstVersion = from >= output.getFeeds().getFirst().getLiveFrontier();
+        long originNanos = isFirstVersion
+                ? union.getTimeline().findOrigin(from)
+                : union.getDeadlines().findLastOrigin(from);
         newestOutputOriginNanos = Math.max(newestOutputOriginNanos, originNanos);
         if (isStable(state.getLane())) {
             state.setErrorCount(state.getErrorCount() + errors.stageErrorCount());

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ final class LaneSet {
 
     static final int MAX_TENTATIVE_LANE_COUNT = 4;
 
+    private static final int MAX_SNAPSHOT_COUNT = 2;
+
     private static final Comparator<Lane> LANE_ORDER = Comparator.comparingLong(Lane::getFrontier)
             .thenComparing(lane -> lane.getCursor() < lane.getDueEnd() || !lane.hasSkippedInput())
             .thenComparingInt(Lane::getNumber);
@@ -35,6 +39,9 @@ final class LaneSet {
     interface Listener {
         /** Returns false if the parent's state cannot be copied now. */
         boolean tryFork(Lane parent, Lane child, Fork fork);
+
+        /** Like {@link #tryFork}, for a lane between two steps and a copy of it that never steps. */
+        boolean trySnapshot(Lane lane, Lane snapshot);
 
         void onDiscard(Lane lane);
     }
@@ -51,6 +58,9 @@ final class LaneSet {
 
     /** The stable lane, and then the tentative ones in {@link #LANE_ORDER}. The list is replaced, never modified. */
     private List<Lane> lanes;
+
+    /** Recent positions of the foremost lane, oldest first. They keep a lookback beyond the horizon from losing skipped input. */
+    private final List<Lane> snapshots = new ArrayList<>();
 
     private long overdueFrontier = Timestamps.BEGINNING;
     private long failedStepEnd = Timestamps.BEGINNING;
@@ -71,7 +81,11 @@ final class LaneSet {
         lastCurrentNanos = nowNanos;
     }
 
-    /** Returns a snapshot, which begins with the stable lane and ends with the foremost. */
+    List<Lane> getSnapshots() {
+        return snapshots;
+    }
+
+    /** Returns an immutable list, which begins with the stable lane and ends with the foremost. */
     List<Lane> getLanes() {
         return lanes;
     }
@@ -140,14 +154,14 @@ final class LaneSet {
         if (from >= liveFrontier || !isStableLaneLate()) {
             return null;
         }
-        LaneInput.Coverage coverage = input.findCoverage(from, liveFrontier);
-        if (!StreamSets.isSubset(coverage.unavailable(), lane.getOmittedStreams())) {
+        if (!StreamSets.isSubset(input.findCoverage(from, from + 1).unavailable(), lane.getOmittedStreams())) {
             return null;
         }
+        LaneInput.Coverage coverage = input.findCoverage(from, liveFrontier);
         BitSet absentStreams = StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams());
         long limit = coverage.to();
         boolean isLast = limit == liveFrontier
-                || !StreamSets.isSubset(input.findCoverage(limit, liveFrontier).unavailable(), absentStreams);
+                || !StreamSets.isSubset(input.findCoverage(limit, limit + 1).unavailable(), absentStreams);
         return new StepPlan(from, limit, absentStreams, isLast);
     }
 
@@ -171,9 +185,14 @@ final class LaneSet {
                     && other.getFrontier() <= to
                     && canReplace(lane, other)) {
                 discardLane(other);
+                discardSnapshots(snapshot ->
+                        !snapshot.getAbsences().isSubsetOf(lane.getAbsences(), Timestamps.subtract(to, lookback), to));
             }
         }
         setLanes(getStableLane(), listTentativeLanes());
+        if (lookback > HORIZON && lane.equals(getForemostLane())) {
+            takeDueSnapshot(lane, nowNanos);
+        }
     }
 
     /** Records that the output up to {@code frontier} is confirmed, and that the stable lane would warm up from {@code cursor}. */
@@ -202,13 +221,19 @@ final class LaneSet {
     void discardLane(Lane lane) {
         lanes = lanes.stream().filter(other -> !other.equals(lane)).toList();
         listener.onDiscard(lane);
+        discardSnapshots(_ -> lanes.size() == 1);
     }
 
     /** Applies a change of the stream indexes. */
     void renumberStreams(UnaryOperator<BitSet> mapping) {
         readInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
         overdueInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
-        lanes.forEach(lane -> lane.renumberStreams(mapping));
+        Stream.concat(lanes.stream(), snapshots.stream()).forEach(lane -> lane.renumberStreams(mapping));
+    }
+
+    /** Records that no lane has read {@code streams}, which begin at {@code start}. */
+    void addStreams(BitSet streams, long start) {
+        Stream.concat(lanes.stream(), snapshots.stream()).forEach(lane -> lane.addStreams(streams, start));
     }
 
     /** Forks at most one lane, and returns whether it did. Each lane that has a step must have left {@link Lane.State#BLOCKED}. */
@@ -223,9 +248,14 @@ final class LaneSet {
             if (due.isEmpty()) {
                 lastCurrentNanos = isForemost ? nowNanos : lastCurrentNanos;
             } else if (isForemost || nowNanos >= nextTrailingForkNanos) {
-                Fork fork =
-                        planFork(parent, due.getFirst().from(), due.getLast().to(), nowNanos);
-                if (fork != null && tryAddChild(parent, fork, nowNanos)) {
+                long dueFrom = due.getFirst().from();
+                long dueEnd = due.getLast().to();
+                Lane snapshot = findSnapshot(Math.max(parent.getFrontier(), failedStepEnd), dueFrom);
+                Fork fork = planFork(parent, dueFrom, dueEnd, nowNanos);
+                if (fork != null
+                        && (snapshot == null
+                                ? tryAddChild(parent, fork, nowNanos)
+                                : tryAddChild(snapshot, createFork(snapshot, dueFrom, lookback, dueEnd), nowNanos))) {
                     return true;
                 }
             }
@@ -329,8 +359,40 @@ final class LaneSet {
                         && StreamSets.isSubset(lane.getOmittedStreams(), other.getOmittedStreams()));
     }
 
+    private void takeDueSnapshot(Lane lane, long nowNanos) {
+        if (!snapshots.isEmpty() && nowNanos - snapshots.getLast().getLastStepNanos() < HORIZON / MAX_SNAPSHOT_COUNT) {
+            return;
+        }
+        Lane snapshot = lane.createChild(
+                lane.getNumber(),
+                new Fork(lane.getCursor(), lane.getCursor(), Timestamps.BEGINNING, false),
+                input.getStreams(),
+                nowNanos);
+        if (snapshots.size() == MAX_SNAPSHOT_COUNT) {
+            listener.onDiscard(snapshots.removeFirst());
+        }
+        if (listener.trySnapshot(lane, snapshot)) {
+            snapshots.add(snapshot);
+        }
+    }
+
+    /** Returns the newest snapshot in {@code (from, limit]}, or null. */
+    private @Nullable Lane findSnapshot(long from, long limit) {
+        return snapshots.reversed().stream()
+                .filter(snapshot -> snapshot.getCursor() > from && snapshot.getCursor() <= limit)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void discardSnapshots(Predicate<Lane> condition) {
+        List<Lane> discarded = snapshots.stream().filter(condition).toList();
+        snapshots.removeAll(discarded);
+        discarded.forEach(listener::onDiscard);
+    }
+
     private void discardBeforeStableFrontier() {
         long frontier = getStableLane().getFrontier();
+        discardSnapshots(snapshot -> snapshot.getCursor() <= frontier);
         readInput.removeBefore(frontier);
         overdueInput.removeBefore(frontier);
         for (Lane lane : listTentativeLanes()) {

@@ -49,9 +49,15 @@ final class LaneStates implements LaneSet.Listener {
     }
 
     long countTentativeBytes() {
-        return lanes.getLanes().stream()
-                .skip(1)
-                .mapToLong(lane -> getState(lane).getExclusiveBytes())
+        return statesByLane.values().stream()
+                        .mapToLong(LaneState::getExclusiveBytes)
+                        .sum()
+                - getStableState().getExclusiveBytes();
+    }
+
+    long countSnapshotBytes() {
+        return lanes.getSnapshots().stream()
+                .mapToLong(lane -> getState(lane).getStateBytes())
                 .sum();
     }
 
@@ -98,6 +104,7 @@ final class LaneStates implements LaneSet.Listener {
                 ? LaneOperators.createEmpty(parentState.getProgram().recompile(), fork.outputFrom(), fork.start())
                 : tryForkOperators(parentState, fork);
         if (operators != null) {
+            LOG.trace("{} forks {} from {}", parentState.getProgram().getStage().name(), child, parent);
             statesByLane.put(
                     child,
                     parent.equals(lanes.getStableLane())
@@ -108,8 +115,20 @@ final class LaneStates implements LaneSet.Listener {
     }
 
     @Override
+    public boolean trySnapshot(Lane lane, Lane snapshot) {
+        LaneState state = getState(lane);
+        if (executor.isRunning(state.getProgram()) || !memory.hasCapacityForSnapshot(state.getStateBytes())) {
+            return false;
+        }
+        statesByLane.put(
+                snapshot, state.createChild(snapshot, state.getOperators().createFork()));
+        return true;
+    }
+
+    @Override
     public void onDiscard(Lane lane) {
         LaneState state = Objects.requireNonNull(statesByLane.remove(lane));
+        LOG.trace("{} discards {}", state.getProgram().getStage().name(), lane);
         state.abandonStep();
         state.discard();
     }

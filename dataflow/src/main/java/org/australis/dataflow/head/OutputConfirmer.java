@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.core.io.Timeouts;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.lane.Bucket;
@@ -18,7 +19,17 @@ final class OutputConfirmer {
     private final ScanErrorCounter scanErrors;
     private final ConfirmableOutput confirmable;
 
-    OutputConfirmer(LaneStates states, LaneInput input, StageOutput output, ScanErrorCounter scanErrors) {
+    private final long sampleIntervalNanos;
+
+    /** The stable frontier of the input at the last sample, and at the one before. */
+    private long sampledFrontier = Timestamps.BEGINNING;
+
+    private long settledFrontier = Timestamps.BEGINNING;
+    private long nextSampleNanos = Long.MIN_VALUE;
+
+    OutputConfirmer(
+            Timeouts timeouts, LaneStates states, LaneInput input, StageOutput output, ScanErrorCounter scanErrors) {
+        sampleIntervalNanos = timeouts.failureTimeoutNanos();
         this.states = states;
         this.input = input;
         this.output = output;
@@ -46,11 +57,26 @@ final class OutputConfirmer {
         }
     }
 
-    /** Returns the time from which the stable lane need not compute, if the input is going to commit up to {@code expectedFrontier}. */
-    long findConfirmableStart(long expectedFrontier) {
+    void advanceClock(long nowNanos) {
+        if (nowNanos >= nextSampleNanos) {
+            nextSampleNanos = nowNanos + sampleIntervalNanos;
+            settledFrontier = sampledFrontier;
+            sampledFrontier = input.getStableFrontier();
+        }
+    }
+
+    /** Returns whether input has committed so recently that more is likely to follow. */
+    boolean isInputCommitting() {
+        return input.getStableFrontier() > settledFrontier;
+    }
+
+    /** Returns where the stable lane stops: at output that can be confirmed, unless the input is not about to commit up to its end. */
+    long findConfirmableStart() {
         ConfirmableOutput.Entry next =
                 confirmable.findFirstFrom(states.getStableState().getOutputFrontier());
-        return next != null && next.to() <= expectedFrontier ? next.from() : Timestamps.END;
+        return next != null && (next.to() <= input.getStableFrontier() || isInputCommitting())
+                ? next.from()
+                : Timestamps.END;
     }
 
     /** Confirms or rejects the span at the stable frontier, and returns whether it could. */
@@ -64,7 +90,9 @@ final class OutputConfirmer {
             return false;
         }
         LaneState successor = findLaneAtEnd(entry);
-        if (successor != null && successor.isStepStarted()) {
+        // Another member may report a commit shortly before the one that has sent the rows.
+        boolean awaitsOwnSession = entry.to() > settledFrontier && !entry.isVouched();
+        if (awaitsOwnSession || (successor != null && successor.isStepStarted())) {
             return false;
         }
         confirmable.removeFirst();

@@ -81,7 +81,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
         deadlines.renumberStreams(mapping);
         lanes.renumberStreams(mapping);
         addedByStart.forEach((start, added) -> {
-            lanes.getLanes().forEach(lane -> lane.addStreams(added, start));
+            lanes.addStreams(added, start);
             confirmable.discardAfter(start);
         });
         return true;

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
-import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -57,6 +56,7 @@ final class StepExecutor {
     private final Scheduler scheduler;
     private final StepResources resources;
     private final HeadTicker ticker;
+    private final BacklogAdmission admission;
     private final Listener listener;
     private final StepCostEstimator liveCost = new StepCostEstimator();
     private final StepCostEstimator backlogCost = new StepCostEstimator();
@@ -67,13 +67,14 @@ final class StepExecutor {
     /** The continuations of the requests that have found their program running. */
     private final List<Runnable> programWaiters = new ArrayList<>();
 
-    private long liveNanos;
+    private long liveLoopNanos;
 
-    StepExecutor(Environment environment, StepResources resources, HeadTicker ticker, Listener listener) {
-        clock = environment.clock();
-        scheduler = environment.scheduler();
-        this.resources = resources;
-        this.ticker = ticker;
+    StepExecutor(HeadContext context, Listener listener) {
+        clock = context.environment().clock();
+        scheduler = context.environment().scheduler();
+        resources = context.resources();
+        ticker = context.ticker();
+        admission = context.admission();
         this.listener = listener;
     }
 
@@ -88,9 +89,11 @@ final class StepExecutor {
         return now - startNanosByProgram.getOrDefault(program, now);
     }
 
-    /** Returns the total duration of the steps over recent input. */
-    long getLiveNanos() {
-        return liveNanos;
+    /** Returns the time that steps over recent input have taken on the event loop since the last call. */
+    long takeLoopNanos() {
+        long nanos = liveLoopNanos;
+        liveLoopNanos = 0;
+        return nanos;
     }
 
     /** Requests a thread for the next chunk of a runnable step. A repeated call only raises the priority of a step over backlog. */
@@ -125,6 +128,12 @@ final class StepExecutor {
     private void runTurn(Request request, WorkerSlots.@Nullable Slot backlogSlot) {
         LaneStep step = request.step;
         if (!checkRequest(request, backlogSlot, () -> requestTurn(request))) {
+            return;
+        }
+        if (request.priority.isBacklog() && !admission.tryAdmitStep(step.getState())) {
+            // The head submits the step again at its next update.
+            releaseSlot(backlogSlot);
+            requests.remove(step);
             return;
         }
         try {
@@ -173,7 +182,9 @@ final class StepExecutor {
         int rowCount = request.step.getRowCount();
         long startNanos = clock.monotonicNanos();
         finishChunk(request, rowCount, beginChunk(request, false));
-        ticker.recordLoopStep(clock.monotonicNanos() - startNanos);
+        long durationNanos = clock.monotonicNanos() - startNanos;
+        ticker.recordLoopStep(durationNanos);
+        liveLoopNanos += request.priority.isBacklog() ? 0 : durationNanos;
     }
 
     private void runOnWorker(Request request, WorkerSlots.Slot slot, boolean allowsLargeOutput) {
@@ -215,9 +226,12 @@ final class StepExecutor {
             requestWorker(request, true);
         } else if (result != null) {
             getCost(request).recordStep(rowCount, result.durationNanos());
-            liveNanos += request.priority.isBacklog() ? 0 : result.durationNanos();
+
             LaneStep.Chunk chunk = result.chunk().orElseThrow();
             step.endChunk(chunk.boundary());
+            if (request.priority.isBacklog()) {
+                admission.recordProgress(step.getState());
+            }
             listener.onChunk(step, chunk);
         }
         listener.onIdle();

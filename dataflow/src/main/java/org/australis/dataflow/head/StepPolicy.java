@@ -13,15 +13,17 @@ final class StepPolicy {
 
     private final Clock clock;
     private final LaneSet lanes;
+    private final DeadlineQueue deadlines;
     private final OriginTimeline timeline;
     private final TimeGrid stepGrid;
     private final long maxPacingNanos;
 
     /** Only steps that reach a time of {@code outputGrid} can have rows. */
-    StepPolicy(Environment environment, LaneSet lanes, OriginTimeline timeline, TimeGrid outputGrid) {
+    StepPolicy(Environment environment, LaneSet lanes, DeadlineQueue deadlines, TimeGrid outputGrid) {
         clock = environment.clock();
         this.lanes = lanes;
-        this.timeline = timeline;
+        this.deadlines = deadlines;
+        timeline = deadlines.getTimeline();
         long heartbeatNanos = environment.timeouts().heartbeatIntervalNanos();
         stepGrid =
                 outputGrid.width() == 1 && timeline.getDeadlineNanos() >= MIN_DEADLINE_HEARTBEAT_COUNT * heartbeatNanos
@@ -46,7 +48,7 @@ final class StepPolicy {
 
     /** The foremost lanes come first, oldest input first, then the trailing lanes over recent input, and then backlog. */
     StepPriority findPriority(Lane lane) {
-        long originNanos = timeline.findOrigin(lane.getFrontier());
+        long originNanos = deadlines.findLastOrigin(lane.getFrontier());
         if (originNanos == OriginTimeline.NO_ORIGIN) {
             if (lane.getCursor() >= lane.getDueEnd() && !lanes.hasOverdueInput(lane)) {
                 return new StepPriority(true, lane.getCursor());

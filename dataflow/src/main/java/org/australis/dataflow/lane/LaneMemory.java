@@ -57,6 +57,10 @@ public final class LaneMemory {
         }
     }
 
+    public long countStableBytes() {
+        return sumBytes(Holder::getStableBytes);
+    }
+
     public void addHolder(Holder holder) {
         holders.add(holder);
     }
@@ -72,7 +76,7 @@ public final class LaneMemory {
     }
 
     /** Snapshots only save time, so they get little memory. */
-    boolean hasCapacityForSnapshot(long byteCount) {
+    public boolean hasCapacityForSnapshot(long byteCount) {
         return byteCount <= Math.min(computeFreeBytes(), snapshotQuotaBytes - sumBytes(Holder::getSnapshotBytes));
     }
 

@@ -102,11 +102,9 @@ final class HeadFixture implements StageOutput {
         HeadProgram program = new HeadProgram(
                 query.compile(new QueryPlan.StageInput(false, 0), identity),
                 List.of(query.compile(new QueryPlan.StageInput(true, 0), identity)));
-        HeadContext context = new HeadContext(
-                environment,
-                resources,
-                new HeadTicker(environment),
-                (_, _, listener) -> new InMemoryScanReader(2, listener));
+        HeadContext context =
+                new HeadContext(environment, resources, (_, _, listener) -> new InMemoryScanReader(2, listener));
+
         SUnion union = new SUnion(context.input(), query, List.of(0), DEADLINE_NANOS, context.ticker()::requestTick);
         reader = (InMemoryScanReader) union.getInputs().getReaders().getFirst();
         driver = new LaneDriver(

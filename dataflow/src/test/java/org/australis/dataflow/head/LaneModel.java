@@ -154,5 +154,10 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
     }
 
     @Override
+    public boolean trySnapshot(Lane lane, Lane snapshot) {
+        return true;
+    }
+
+    @Override
     public void onDiscard(Lane lane) {}
 }

@@ -1,0 +1,42 @@
+package org.australis.dataflow.head;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.dataflow.lane.LaneMemory;
+
+/**
+ * Keeps the replays of a node from exhausting its memory together. They normally advance side by side, and so would all reach their
+ * largest windows at once. While memory is scarce, only the one with the largest state continues.
+ */
+final class BacklogAdmission {
+    private record Request(long stateBytes, long timeNanos) {}
+
+    private final Clock clock;
+    private final LaneMemory memory;
+    private final long maxSharedBytes;
+    private final long requestTimeoutNanos;
+    private final Map<Lane, Request> requestsByLane = new HashMap<>();
+
+    BacklogAdmission(Environment environment, LaneMemory memory) {
+        this.memory = memory;
+        clock = environment.clock();
+        maxSharedBytes = environment.capacities().heapBytes() * 3 / 16;
+        requestTimeoutNanos = environment.timeouts().sessionTimeoutNanos();
+    }
+
+    /** Returns whether the lane of {@code state} may run a step over backlog now. */
+    boolean tryAdmitStep(LaneState state) {
+        long now = clock.monotonicNanos();
+        requestsByLane.values().removeIf(request -> now - request.timeNanos() > requestTimeoutNanos);
+        recordProgress(state);
+        return memory.countStableBytes() <= maxSharedBytes
+                || requestsByLane.values().stream().allMatch(request -> request.stateBytes() <= state.getStateBytes());
+    }
+
+    /** Records the size of a lane's state after a step over backlog. */
+    void recordProgress(LaneState state) {
+        requestsByLane.put(state.getLane(), new Request(state.getStateBytes(), clock.monotonicNanos()));
+    }
+}
