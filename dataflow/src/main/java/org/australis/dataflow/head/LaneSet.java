@@ -145,7 +145,7 @@ final class LaneSet {
         long warmUpEnd = from < lane.getFrontier() ? lane.getFrontier() : Timestamps.END;
         if (lane.equals(getStableLane())) {
             long limit = Math.min(input.getStableFrontier(), warmUpEnd);
-            return from < limit ? new StepPlan(from, limit, StreamSets.EMPTY, limit < warmUpEnd) : null;
+            return from < limit ? new StepPlan(from, limit, StreamSets.EMPTY, false, limit < warmUpEnd) : null;
         }
         if (from < lane.getDueEnd()) {
             return planDueStep(lane, input.findCoverage(from, Math.min(lane.getDueEnd(), warmUpEnd)));
@@ -161,8 +161,8 @@ final class LaneSet {
         BitSet absentStreams = StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams());
         long limit = coverage.to();
         boolean isLast = limit == liveFrontier
-                || !StreamSets.isSubset(input.findCoverage(limit, limit + 1).unavailable(), absentStreams);
-        return new StepPlan(from, limit, absentStreams, isLast);
+                || !StreamSets.isSubset(input.findCoverage(limit, limit + 1).unbuffered(), absentStreams);
+        return new StepPlan(from, limit, absentStreams, !absentStreams.equals(coverage.unbuffered()), isLast);
     }
 
     /** Records that {@code lane} has run the step of {@link Lane#beginStep} up to {@code to}, and discards the lanes that it replaces. */
@@ -271,7 +271,8 @@ final class LaneSet {
         boolean needsFetch = !lane.equals(getForemostLane())
                 && overdueInput.listRuns(from, coverage.to()).stream()
                         .anyMatch(run -> run.streams().intersects(coverage.unbuffered()));
-        return new StepPlan(from, coverage.to(), needsFetch ? coverage.unavailable() : coverage.unbuffered(), false);
+        return new StepPlan(
+                from, coverage.to(), needsFetch ? coverage.unavailable() : coverage.unbuffered(), needsFetch, false);
     }
 
     /** Returns null if {@code parent} itself is about to read the overdue input in {@code [dueFrom, dueEnd)}. */

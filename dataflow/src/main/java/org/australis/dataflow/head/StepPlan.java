@@ -5,10 +5,11 @@ import java.util.BitSet;
 /**
  * The next step of a lane: it reads all but {@code absentStreams} from {@code from} on. It may end before {@code limit}.
  *
+ * @param needsFetch whether a tentative step reads rows that are not buffered
  * @param isLast whether the lane will wait for input at {@code limit}
  */
-record StepPlan(long from, long limit, BitSet absentStreams, boolean isLast) {
+record StepPlan(long from, long limit, BitSet absentStreams, boolean needsFetch, boolean isLast) {
     StepPlan limitEnd(long maxLimit) {
-        return maxLimit >= limit ? this : new StepPlan(from, maxLimit, absentStreams, false);
+        return maxLimit >= limit ? this : new StepPlan(from, maxLimit, absentStreams, needsFetch, false);
     }
 }

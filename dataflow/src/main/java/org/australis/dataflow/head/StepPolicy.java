@@ -32,8 +32,14 @@ final class StepPolicy {
         maxPacingNanos = stepGrid.width() + heartbeatNanos / 2;
     }
 
-    /** Returns when a step may begin. It costs more than its rows, so one that reaches no time of the grid waits for more input. */
+    /**
+     * Returns when a step may begin. It costs more than its rows, so one that reaches no time of the grid waits for more input. New
+     * rows are not fetched at once, because another member may announce them before the usual one has sent them.
+     */
     long findStartNanos(Lane lane, StepPlan plan) {
+        if (plan.needsFetch()) {
+            return Timestamps.add(deadlines.findLastOrigin(plan.from()), timeline.getDeadlineNanos() / 4);
+        }
         return plan.isLast() && stepGrid.roundDown(plan.limit()) <= plan.from() && !lanes.hasOverdueInput(lane)
                 ? lane.getLastStepNanos() + maxPacingNanos
                 : Long.MIN_VALUE;
