@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches what the reads of one partition lack. Waiting reads are served in order, and then the latest read of backlog is continued. */
 final class FetchPlanner {
-    /** One fetch covers at most this many consecutive gaps that differ in their streams. */
+    /** One fetch has the streams of at most this many consecutive gaps. */
     private static final int MAX_JOINED_GAP_COUNT = 32;
 
     private final PartitionId partition;
@@ -92,7 +92,10 @@ final class FetchPlanner {
         return read.isBacklog() ? backlogFetcher : recentFetcher;
     }
 
-    /** Asks the first member that has some of the streams that {@code read} lacks at {@code from}. */
+    /**
+     * Asks the first member that has some of the streams that {@code read} lacks at {@code from}. The fetch does not end with the
+     * gap, since the blocks after an evicted one are usually evicted before the answer arrives.
+     */
     private void fetchGap(PartitionRead read, long from, SelectionVersion version, long maxBytes) {
         Fetcher fetcher = getFetcher(read);
         boolean isCommittedOnly = read.filter().isCommittedOnly();
@@ -105,7 +108,7 @@ final class FetchPlanner {
                 StreamSpan span = new StreamSpan(
                         link.getSession().getMapping().toMemberIndexes(heldStreams),
                         from,
-                        gaps.getLast().to());
+                        read.span().to());
                 if (fetcher.hasFailed(link.getNodeName())) {
                     links.startSearch();
                 }

@@ -274,6 +274,21 @@ class InputProtocolTest {
         }
     }
 
+    @Test
+    void readerBehindTheOldestBufferedRowsCatchesUp() {
+        ScanReader reader = cluster.openReader();
+        for (int tick = 0; tick < 4000; tick++) {
+            EncodedEntry segment = createSegment(BOTH_STREAMS, tick, tick + 1, List.of(new Row(tick, 0, 1)));
+            world.schedule(tick * SECOND / 100, () -> first.commitLiveSegment(segment));
+        }
+        world.getNetwork().setDefaultRoundTrips(SECOND / 1000, SECOND / 4);
+        world.runFor(31 * SECOND);
+
+        assertThat(cluster.readRows(reader, 0, 3000, true)).hasSize(3000);
+
+        assertThat(world.getTime()).isLessThan(34 * SECOND);
+    }
+
     private static void commitHistory(InputCluster.Member member, int segmentCount) {
         for (long from = 0; from < 50L * segmentCount; from += 50) {
             member.commitEntry(createSegment(
