@@ -23,6 +23,10 @@ record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedByte
         return new Checkpoint(lane.getCursor(), digest.getValue(), retainedFrom, state.toChunks());
     }
 
+    boolean isFinal() {
+        return state.getSize() == 0;
+    }
+
     Checkpoint withRetainedFrom(List<Long> newRetainedFrom) {
         return new Checkpoint(cursor, digest, newRetainedFrom, state);
     }

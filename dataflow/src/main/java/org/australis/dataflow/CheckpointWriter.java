@@ -12,6 +12,7 @@ import org.australis.dataflow.feed.Feed;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.RetentionHorizon;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /** Schedules the checkpoints of one replica, saves one at a time, and decides how much output each retains. */
 final class CheckpointWriter {
@@ -30,6 +31,7 @@ final class CheckpointWriter {
     private long dueNanos;
     private long nextExpiryCheckNanos = Long.MIN_VALUE;
     private boolean isSaving;
+    private @Nullable Checkpoint unsavedCopy;
 
     CheckpointWriter(
             Endpoint endpoint,
@@ -58,6 +60,27 @@ final class CheckpointWriter {
 
     boolean isSaving() {
         return isSaving;
+    }
+
+    @Nullable
+    Checkpoint readCheckpoint() {
+        return store.readCheckpoint();
+    }
+
+    /** Keeps a peer's state that a stopped replica saves without loading it. */
+    void setUnsavedCopy(@Nullable Checkpoint copy) {
+        unsavedCopy = copy;
+    }
+
+    boolean hasUnsavedCopy() {
+        return unsavedCopy != null;
+    }
+
+    @Nullable
+    Checkpoint takeUnsavedCopy() {
+        Checkpoint copy = unsavedCopy;
+        unsavedCopy = null;
+        return copy;
     }
 
     /** Makes the next checkpoint due at once. */

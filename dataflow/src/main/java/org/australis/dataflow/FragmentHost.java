@@ -62,7 +62,7 @@ public final class FragmentHost {
     private final IngestFloors ingestFloors;
     private final FailureRecorder failures;
     private final FrontierCommitter frontiers;
-    private final LostRecordHandler lostRecordHandler;
+    private final ReplicaServices replicaServices;
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
@@ -78,11 +78,12 @@ public final class FragmentHost {
             LocalPartitions partitions,
             LostRecordHandler lostRecordHandler) {
         this.endpoint = endpoint;
-        this.lostRecordHandler = lostRecordHandler;
         this.catalog = catalog;
         readerLeases = new ReaderLeases(endpoint.environment().clock());
         frontiers = new FrontierCommitter(endpoint.environment());
         failures = new FailureRecorder(endpoint.name(), catalog);
+        replicaServices = new ReplicaServices(
+                endpoint, failures, frontiers, lostRecordHandler, consumerCheckpoints, readerLeases);
         redoExchange = new RedoExchange(endpoint, replicas);
         resources = new StepResources(endpoint.scheduler(), endpoint.capacities());
         scans = new ScanHost(endpoint, resources, partitions);
@@ -290,17 +291,12 @@ public final class FragmentHost {
             try {
                 DeployedQuery query = Objects.requireNonNull(queries.get(id.queryId()));
                 StageReplica replica = new StageReplica(
-                        endpoint,
+                        replicaServices,
                         query.getEntry().plan().hasSingleFragment()
                                 ? heads.createRuntime(query)
                                 : new FragmentRuntime(endpoint, resources, query, id),
-                        failures,
-                        lostRecordHandler,
-                        consumerCheckpoints,
-                        readerLeases,
                         query,
-                        id,
-                        frontiers);
+                        id);
                 replicas.put(id, replica);
                 if (id.stage() == 0) {
                     firstScan.complete(null);

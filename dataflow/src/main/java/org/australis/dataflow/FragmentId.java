@@ -1,7 +1,9 @@
 package org.australis.dataflow;
 
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.engine.plan.QueryPlan;
 
 /** One partition of one stage of a query. */
 record FragmentId(long queryId, int stage, int partition) {
@@ -9,6 +11,14 @@ record FragmentId(long queryId, int stage, int partition) {
 
     String toDirectory() {
         return ROOT_DIRECTORY + "/" + queryId + "-" + stage + "-" + partition;
+    }
+
+    QueryPlan.StageInput toStep() {
+        return new QueryPlan.StageInput(false, stage);
+    }
+
+    boolean isInLastStage(QueryEntry query) {
+        return stage == query.stages().size() - 1;
     }
 
     void write(WireWriter writer) {

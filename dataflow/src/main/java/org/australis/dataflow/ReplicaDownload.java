@@ -53,7 +53,7 @@ final class ReplicaDownload implements SessionHandler {
         this.endpoint = endpoint;
         this.replica = replica;
         this.request = request;
-        outputs = replica.getFeeds();
+        outputs = replica.getOutput().getFeeds();
         startNanos = endpoint.monotonicNanos();
         session = endpoint.messenger().connect(peerName, Service.REPLICA_RECOVERY, TrafficClass.BULK, this);
     }
@@ -135,7 +135,7 @@ final class ReplicaDownload implements SessionHandler {
         state = finalState;
         if (checkpoint != null && !replica.isClosed()) {
             // A stopped replica emits nothing that would announce the copied output, and may need no further attempt.
-            replica.announceLoggedOutput();
+            replica.getOutput().announceLoggedOutput();
         }
     }
 }

@@ -3,7 +3,6 @@ package org.australis.dataflow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -14,8 +13,12 @@ import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.stage.StageRun;
+import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output feeds of a stage replica, one for each partition of its consumer, with their subscribers and their digest. The last
@@ -27,12 +30,15 @@ final class ReplicaOutput {
     private final OutputDigest digest;
     private final FrontierFinality finality;
     private final boolean isFirstRun;
+    private final MissingInput absence;
+    private List<MissingInput> stalledOn = List.of();
 
     ReplicaOutput(
             Endpoint endpoint, FrontierCommitter committer, DeployedQuery query, ReplicaStore.Recovered recovered) {
         FragmentId id = recovered.store().getFragmentId();
         QueryEntry entry = query.getEntry();
-        boolean isLastStage = id.stage() == entry.stages().size() - 1;
+        boolean isLastStage = id.isInLastStage(entry);
+        absence = query.describeFragment(MissingInput.Cause.ABSENT, id.stage(), id.partition());
         feeds = recovered.store().getOutputs();
         digest = new OutputDigest(
                 recovered.checkpoint() == null ? 0 : recovered.checkpoint().digest());
@@ -52,7 +58,7 @@ final class ReplicaOutput {
                     endpoint.environment(),
                     new LiveBroadcaster(endpoint, Math.min(feed.getStableFrontier(), limit)),
                     limit,
-                    query.describeFragment(MissingInput.Cause.UNCOMMITTED, id.stage(), id.partition()),
+                    absence.withCause(MissingInput.Cause.UNCOMMITTED),
                     entry.stages().get(id.stage()).deadlineNanos(),
                     entry.maxDelayNanos()));
         }
@@ -75,8 +81,48 @@ final class ReplicaOutput {
         return gates.get(partition);
     }
 
-    void forEachBroadcaster(Consumer<LiveBroadcaster> action) {
-        gates.forEach(gate -> action.accept(gate.getBroadcaster()));
+    List<Feed> getFeeds() {
+        return feeds;
+    }
+
+    /** Returns the time up to which every feed is stable. */
+    long getLogEnd() {
+        return feeds.stream().mapToLong(Feed::getStableFrontier).min().orElseThrow();
+    }
+
+    boolean isStalled() {
+        return !stalledOn.isEmpty();
+    }
+
+    /** Returns the state of the output as subscribers get it. {@code run} is null if the replica has stopped. */
+    StageRun.Status getStatus(@Nullable StageRun run) {
+        if (run == null || isStalled()) {
+            return new StageRun.Status(
+                    FeedState.STALLED,
+                    isStalled()
+                            ? MissingInputs.mergeSilentInput(stalledOn)
+                            : feeds.getFirst().getMissingAtLiveFrontier());
+        }
+        StageRun.Status status = run.getStatus();
+        List<MissingInput> overdueOutput = gates.getFirst().describeOverdueOutput();
+        return status.state() == FeedState.STABLE && !overdueOutput.isEmpty()
+                ? new StageRun.Status(FeedState.TENTATIVE, overdueOutput)
+                : status;
+    }
+
+    /** As {@link StageOutput#setStalledOn}. */
+    void setStalledOn(List<MissingInput> cause) {
+        stalledOn = cause;
+        gates.forEach(gate -> gate.getBroadcaster().setStalledOn(cause));
+    }
+
+    /** Declares a stall on this fragment itself. */
+    void announceAbsence() {
+        setStalledOn(List.of(absence));
+    }
+
+    void announceReplacement(long boundary) {
+        gates.forEach(gate -> gate.getBroadcaster().announceReplacement(boundary));
     }
 
     OutputDigest getDigest() {

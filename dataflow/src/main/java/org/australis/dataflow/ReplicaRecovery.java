@@ -64,8 +64,9 @@ final class ReplicaRecovery {
                 && now >= nextAttemptNanos) {
             List<String> peers = redoPeer != null ? List.of(redoPeer) : listPeers();
             if (!peers.isEmpty()) {
-                List<Long> outputEnds =
-                        replica.getFeeds().stream().map(Feed::getStableFrontier).toList();
+                List<Long> outputEnds = replica.getOutput().getFeeds().stream()
+                        .map(Feed::getStableFrontier)
+                        .toList();
                 downloadPeer = peers.get(attemptCount++ % peers.size());
                 download = new ReplicaDownload(
                         endpoint,

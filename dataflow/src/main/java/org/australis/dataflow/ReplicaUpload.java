@@ -56,11 +56,11 @@ final class ReplicaUpload implements SessionHandler {
             session.close();
             return;
         }
-        if (!replica.isAheadOf(request)) {
+        if (!replica.getCapturer().isAheadOf(request)) {
             sendState(session, replica, request, null);
             return;
         }
-        replica.captureState(checkpoint -> {
+        replica.getCapturer().captureState(checkpoint -> {
             if (checkpoint == null) {
                 session.close();
             } else {
@@ -77,7 +77,7 @@ final class ReplicaUpload implements SessionHandler {
                 output++) {
             long from = Math.max(
                     checkpoint.retainedFrom().get(output), request.outputEnds().get(output));
-            cursors.add(replica.openCursor(output, from, replica.findUploadEnd(checkpoint), List::of));
+            cursors.add(replica.openCursor(output, from, replica.getCapturer().findUploadEnd(checkpoint), List::of));
         }
         sender = new BacklogSender(scheduler, session, new CursorSequence(cursors));
         sender.onWritable();

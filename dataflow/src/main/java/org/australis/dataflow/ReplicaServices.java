@@ -1,0 +1,12 @@
+package org.australis.dataflow;
+
+import org.australis.transport.Endpoint;
+
+/** What the stage replicas of one node share. */
+record ReplicaServices(
+        Endpoint endpoint,
+        FailureRecorder failures,
+        FrontierCommitter frontiers,
+        LostRecordHandler lostRecordHandler,
+        ConsumerCheckpoints consumerCheckpoints,
+        ReaderLeases readerLeases) {}

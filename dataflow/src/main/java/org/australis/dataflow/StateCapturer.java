@@ -1,0 +1,147 @@
+package org.australis.dataflow;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.australis.dataflow.stage.StageRun;
+import org.jspecify.annotations.Nullable;
+
+/** Captures a replica's stable state between two steps: for its checkpoints, which it reports to the producers, and for its peers. */
+final class StateCapturer {
+    private final ReplicaLifecycle lifecycle;
+    private final StateLoader loader;
+    private final ReplicaOutput output;
+    private final CheckpointWriter checkpoints;
+    private boolean mayHaveStaleReport;
+
+    StateCapturer(ReplicaLifecycle lifecycle, StateLoader loader, ReplicaOutput output, CheckpointWriter checkpoints) {
+        this.lifecycle = lifecycle;
+        this.loader = loader;
+        this.output = output;
+        this.checkpoints = checkpoints;
+        mayHaveStaleReport = !output.isFirstRun();
+    }
+
+    /** Starts a checkpoint that is due. A stopped replica then frees its state, and makes the rest of its output durable. */
+    void poll() {
+        if ((isRunning() || checkpoints.hasUnsavedCopy() || isStateUsable())
+                && checkpoints.tryBeginSave(lifecycle.getStableFrontier())) {
+            runWithStableState(this::saveCheckpoint);
+        } else if (!isRunning() && !checkpoints.isSaving()) {
+            if (!isFinished()) {
+                lifecycle.getState().stableState().discard();
+            }
+            checkpoints.saveOutputEnd(lifecycle.getLoggedFrontier(), lifecycle::onFailure);
+        }
+    }
+
+    /** A replica that may have lost its state overrides the reports of its earlier run, which the ingest members still pass on. */
+    void repeatCheckpointReport() {
+        if (mayHaveStaleReport || !output.getFinality().isFinal(lifecycle.getLoggedFrontier())) {
+            reportCheckpoint(checkpoints.getSavedCursor());
+        }
+    }
+
+    /** Returns the time up to which the output is durable, and the state too unless the replica has stopped. */
+    long getDurableEnd() {
+        return isRunning() || checkpoints.hasUnsavedCopy() ? checkpoints.getSavedCursor() : checkpoints.getDurableEnd();
+    }
+
+    /** Returns whether this replica has a later state than the peer or, if it has stopped, more output. */
+    boolean isAheadOf(ReplicaUpload.Request peer) {
+        if (!isRunning()) {
+            return checkpoints.getSavedCursor() > peer.cursor()
+                    || lifecycle.getLoggedFrontier() > Collections.min(peer.outputEnds());
+        }
+        return (peer.needsCheckpointAhead() ? checkpoints.getSavedCursor() : lifecycle.getStableFrontier())
+                > peer.cursor();
+    }
+
+    /** Returns the time up to which a peer copies the output together with {@code state}. */
+    long findUploadEnd(Checkpoint state) {
+        return isRunning() ? state.cursor() : lifecycle.getLoggedFrontier();
+    }
+
+    /** Passes the latest intact state to {@code consumer}, or null if the replica restarts first. */
+    void captureState(Consumer<@Nullable Checkpoint> consumer) {
+        runWithStableState(() -> {
+            Checkpoint state = null;
+            try {
+                state = findLatestState();
+            } finally {
+                consumer.accept(state);
+            }
+        });
+    }
+
+    private @Nullable Checkpoint findLatestState() {
+        List<Long> retainedFrom = output.getFeeds().stream()
+                .map(feed -> Math.min(feed.getRetainedFrom(), lifecycle.getStableFrontier()))
+                .toList();
+        if (isStateUsable()) {
+            return createCheckpoint(retainedFrom);
+        }
+        if (lifecycle.getState() instanceof ReplicaState.Closed || isRunning()) {
+            return null;
+        }
+        Checkpoint saved = checkpoints.readCheckpoint();
+        return saved == null
+                ? Checkpoint.capture(loader.createIndependentState(), false, new OutputDigest(0), retainedFrom)
+                : saved.withRetainedFrom(retainedFrom);
+    }
+
+    private void saveCheckpoint() {
+        Checkpoint unsavedCopy = checkpoints.takeUnsavedCopy();
+        Checkpoint copy = isFinished() ? null : unsavedCopy;
+        if (copy != null || isStateUsable()) {
+            checkpoints.saveCheckpoint(
+                    lifecycle.getStableFrontier(),
+                    copy != null ? copy::withRetainedFrom : this::createCheckpoint,
+                    cursor -> {
+                        mayHaveStaleReport = false;
+                        reportCheckpoint(cursor);
+                    },
+                    lifecycle::onFailure);
+        } else {
+            checkpoints.cancelSave();
+        }
+    }
+
+    private Checkpoint createCheckpoint(List<Long> retainedFrom) {
+        return Checkpoint.capture(lifecycle.getState().stableState(), isFinished(), output.getDigest(), retainedFrom);
+    }
+
+    private void reportCheckpoint(long cursor) {
+        StageRun run = lifecycle.findRun();
+        if (run != null) {
+            run.reportCheckpoint(cursor);
+        }
+    }
+
+    /** {@code task} must check {@link #isStateUsable}. */
+    private void runWithStableState(Runnable task) {
+        StageRun run = lifecycle.findRun();
+        if (run == null) {
+            lifecycle.runGuardedTask(task);
+        } else {
+            run.runWithStableState(() -> lifecycle.runGuardedTask(task));
+        }
+    }
+
+    /** After a failure, the pipeline may be in the middle of a step, or its last output may not have been logged. */
+    private boolean isStateUsable() {
+        ReplicaState state = lifecycle.getState();
+        return !(state instanceof ReplicaState.Closed)
+                && !(state instanceof ReplicaState.Running(StageRun run) && run.isStepRunning())
+                && state.stableState().isUsable()
+                && output.getLogEnd() >= lifecycle.getStableFrontier();
+    }
+
+    private boolean isRunning() {
+        return lifecycle.getState() instanceof ReplicaState.Running;
+    }
+
+    private boolean isFinished() {
+        return lifecycle.getState() instanceof ReplicaState.Finished;
+    }
+}
