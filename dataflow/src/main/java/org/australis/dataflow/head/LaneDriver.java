@@ -238,10 +238,7 @@ final class LaneDriver implements StepExecutor.Listener {
         if (lane.isBetweenSteps()) {
             StepPlan plan = lanes.planStep(lane);
             LaneStep fetchingStep = state.getStep();
-            if (fetchingStep != null
-                    && (plan == null
-                            || !StreamSets.isSubset(
-                                    plan.absentStreams(), fetchingStep.getPlan().absentStreams()))) {
+            if (fetchingStep != null && (plan == null || isReadOutdated(fetchingStep, plan))) {
                 state.endStep();
             }
             if (plan != null && state.getStep() == null) {
@@ -252,6 +249,12 @@ final class LaneDriver implements StepExecutor.Listener {
         if (step != null && lane.getState() == Lane.State.RUNNABLE) {
             executor.submitStep(step);
         }
+    }
+
+    /** Returns whether a read waits for input that has become absent, or at too low a priority. */
+    private boolean isReadOutdated(LaneStep step, StepPlan newPlan) {
+        return !StreamSets.isSubset(newPlan.absentStreams(), step.getPlan().absentStreams())
+                || (step.isBacklogRead() && !policy.findPriority(step.getLane()).isBacklog());
     }
 
     private void tryBeginStep(LaneState state, StepPlan plan) {
@@ -269,13 +272,10 @@ final class LaneDriver implements StepExecutor.Listener {
             return;
         }
         StepPlan limitedPlan = plan.limitEnd(limit);
-        CompletableFuture<StepInput> read = union.getInputs()
-                .readRows(
-                        limitedPlan,
-                        state.getOperators(),
-                        isStable(lane),
-                        policy.findPriority(lane).isBacklog());
-        LaneStep step = new LaneStep(state, limitedPlan, label, read);
+        boolean isBacklog = policy.findPriority(lane).isBacklog();
+        CompletableFuture<StepInput> read =
+                union.getInputs().readRows(limitedPlan, state.getOperators(), isStable(lane), isBacklog);
+        LaneStep step = new LaneStep(state, limitedPlan, label, read, isBacklog);
         state.beginStep(step);
         Futures.addCallbacks(
                 read,

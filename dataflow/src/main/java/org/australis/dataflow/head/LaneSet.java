@@ -248,14 +248,8 @@ final class LaneSet {
             if (due.isEmpty()) {
                 lastCurrentNanos = isForemost ? nowNanos : lastCurrentNanos;
             } else if (isForemost || nowNanos >= nextTrailingForkNanos) {
-                long dueFrom = due.getFirst().from();
-                long dueEnd = due.getLast().to();
-                Lane snapshot = findSnapshot(Math.max(parent.getFrontier(), failedStepEnd), dueFrom);
-                Fork fork = planFork(parent, dueFrom, dueEnd, nowNanos);
-                if (fork != null
-                        && (snapshot == null
-                                ? tryAddChild(parent, fork, nowNanos)
-                                : tryAddChild(snapshot, createFork(snapshot, dueFrom, lookback, dueEnd), nowNanos))) {
+                Fork fork = planFork(parent, due, nowNanos);
+                if (fork != null && tryForkNearestState(parent, fork, nowNanos)) {
                     return true;
                 }
             }
@@ -269,14 +263,17 @@ final class LaneSet {
         // Input that no lane can read would cause one fork after another.
         overdueInput.removeSpan(coverage.unavailable(), from, coverage.to());
         boolean needsFetch = !lane.equals(getForemostLane())
+                && from >= lane.getFrontier()
                 && overdueInput.listRuns(from, coverage.to()).stream()
                         .anyMatch(run -> run.streams().intersects(coverage.unbuffered()));
         return new StepPlan(
                 from, coverage.to(), needsFetch ? coverage.unavailable() : coverage.unbuffered(), needsFetch, false);
     }
 
-    /** Returns null if {@code parent} itself is about to read the overdue input in {@code [dueFrom, dueEnd)}. */
-    private @Nullable Fork planFork(Lane parent, long dueFrom, long dueEnd, long nowNanos) {
+    /** Returns null if {@code parent} itself is about to read the {@code due} input. */
+    private @Nullable Fork planFork(Lane parent, List<StreamSpans.Run> due, long nowNanos) {
+        long dueFrom = due.getFirst().from();
+        long dueEnd = due.getLast().to();
         boolean isForemost = parent.equals(getForemostLane());
         long horizonEnd = Timestamps.add(parent.getFrontier(), HORIZON);
         if (dueFrom > horizonEnd) {
@@ -286,15 +283,38 @@ final class LaneSet {
             return createFork(parent, dueEnd, lookback, dueEnd);
         }
         if (!isWaitingForInput(parent)) {
-            return null;
+            long bufferedFrom = parent.getState() == Lane.State.FETCHING ? findBufferedStart(due) : Timestamps.END;
+            // A new lane that fetches at its own start would be forked there again and again.
+            boolean isRepeated = bufferedFrom == parent.getFrontier() && parent.getCursor() < parent.getDueEnd();
+            return bufferedFrom == Timestamps.END || isRepeated
+                    ? null
+                    : createFork(parent, bufferedFrom, lookback, dueEnd);
         }
         boolean continuesOutput = isForemost && parent.getCursor() >= failedStepEnd;
         return createFork(parent, continuesOutput ? parent.getFrontier() : dueFrom, lookback, dueEnd);
     }
 
+    /** Returns the first time at which the {@code due} input needs no fetch, or {@code Timestamps.END}. */
+    private long findBufferedStart(List<StreamSpans.Run> due) {
+        for (StreamSpans.Run run : due) {
+            for (long time = run.from(); time < run.to(); ) {
+                LaneInput.Coverage coverage = input.findCoverage(time, run.to());
+                if (!coverage.unbuffered().intersects(run.streams())) {
+                    return time;
+                }
+                time = coverage.to();
+            }
+        }
+        return Timestamps.END;
+    }
+
+    /** The foremost lane has no time to wait for a fetch. */
     private boolean isWaitingForInput(Lane lane) {
-        if (!lane.isBetweenSteps() || lane.equals(getStableLane())) {
-            return lane.isBetweenSteps();
+        if (!lane.isBetweenSteps()) {
+            return false;
+        }
+        if (lane.equals(getStableLane())) {
+            return lane.getState() == Lane.State.BLOCKED || lane.equals(getForemostLane());
         }
         LaneInput.Coverage coverage = input.findCoverage(lane.getCursor(), lane.getCursor() + 1);
         return lane.getCursor() >= lane.getDueEnd()
@@ -309,6 +329,13 @@ final class LaneSet {
                 outputFrom,
                 dueEnd,
                 Timestamps.subtract(outputFrom, lookback) > parent.getCursor());
+    }
+
+    private boolean tryForkNearestState(Lane parent, Fork fork, long nowNanos) {
+        Lane snapshot = findSnapshot(Math.max(parent.getFrontier(), failedStepEnd), fork.outputFrom());
+        return snapshot == null
+                ? tryAddChild(parent, fork, nowNanos)
+                : tryAddChild(snapshot, createFork(snapshot, fork.outputFrom(), lookback, fork.dueEnd()), nowNanos);
     }
 
     private boolean tryAddChild(Lane parent, Fork fork, long nowNanos) {

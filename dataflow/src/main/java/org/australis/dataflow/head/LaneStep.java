@@ -25,6 +25,7 @@ final class LaneStep {
     private final StepPlan plan;
     private final List<MissingInput> label;
     private final boolean isWarmUp;
+    private final boolean isBacklogRead;
 
     /** Null once the operators have the rows. */
     private @Nullable CompletableFuture<StepInput> read;
@@ -35,7 +36,13 @@ final class LaneStep {
     private int rowCount;
 
     /** {@code label} is empty for a stable step. */
-    LaneStep(LaneState state, StepPlan plan, List<MissingInput> label, CompletableFuture<StepInput> read) {
+    LaneStep(
+            LaneState state,
+            StepPlan plan,
+            List<MissingInput> label,
+            CompletableFuture<StepInput> read,
+            boolean isBacklogRead) {
+        this.isBacklogRead = isBacklogRead;
         this.state = state;
         this.plan = plan;
         this.label = label;
@@ -77,6 +84,11 @@ final class LaneStep {
 
     boolean isWarmUp() {
         return isWarmUp;
+    }
+
+    /** Returns whether the rows were requested at the priority of backlog. */
+    boolean isBacklogRead() {
+        return isBacklogRead;
     }
 
     boolean isStarted() {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The readers of a head's scans at one membership version, with their streams in one {@link StreamIndex}. */
 final class ScanInputs {
+    /** A step over recent input may have this many times the usual rows, so that one tick of all regions is not divided. */
+    private static final int LIVE_STEP_FACTOR = 4;
+
     private final QueryStreams streams;
     private final List<ScanReader> readers = new ArrayList<>();
 
@@ -119,6 +122,7 @@ final class ScanInputs {
      */
     CompletableFuture<StepInput> readRows(
             StepPlan plan, LaneOperators operators, boolean isCommittedOnly, boolean isBacklog) {
+        int maxRowCount = operators.getProgram().getStage().stepRowCount() * (isBacklog ? 1 : LIVE_STEP_FACTOR);
         Map<Integer, CompletableFuture<InputRows>> readsByPort = new TreeMap<>();
         for (int port = 0; port < readers.size(); port++) {
             ScanReader reader = readers.get(port);
@@ -133,7 +137,7 @@ final class ScanInputs {
                                         reader.getStreams(), index.convertToTable(port, plan.absentStreams())),
                                 isCommittedOnly,
                                 isBacklog,
-                                Math.ceilDiv(operators.getProgram().getStage().stepRowCount(), readers.size())));
+                                Math.ceilDiv(maxRowCount, readers.size())));
             }
         }
         CompletableFuture<StepInput> result = Futures.collectAll(List.copyOf(readsByPort.values()))

@@ -49,7 +49,8 @@ final class StepPolicy {
     long findStepLimit(Lane lane) {
         return lane.getCursor() < lane.getFrontier()
                 ? Timestamps.END
-                : timeline.findSpanEnd(lane.getCursor(), clock.monotonicNanos());
+                : Math.max(
+                        timeline.getOverdueFrontier(), timeline.findSpanEnd(lane.getCursor(), clock.monotonicNanos()));
     }
 
     /** The foremost lanes come first, oldest input first, then the trailing lanes over recent input, and then backlog. */
