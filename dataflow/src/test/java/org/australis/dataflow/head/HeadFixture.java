@@ -65,6 +65,11 @@ final class HeadFixture implements StageOutput {
         }
 
         @Override
+        public @Nullable String describeRestoreHold() {
+            return null;
+        }
+
+        @Override
         public long getVersion() {
             return 1;
         }
