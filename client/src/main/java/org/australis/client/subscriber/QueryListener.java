@@ -1,5 +1,6 @@
 package org.australis.client.subscriber;
 
+import org.australis.protocol.feed.MissingInput;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.protocol.admin.AdminMethods;
@@ -13,6 +14,9 @@ public interface QueryListener {
     default void onReplacement(AdminMethods.QueryDescription latestVersion) {}
 
     void onEvent(QueryEvent event);
+
+    /** Precedes each tentative event with the labels of its versions as they were merged, which have the absent spans of each site. */
+    default void onTentativeLabels(List<List<MissingInput>> labels) {}
 
     /** Returns those of the nodes with a replica of the output from which to read. */
     default List<String> selectReplicas(List<String> outputNodes) {

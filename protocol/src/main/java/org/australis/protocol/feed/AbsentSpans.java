@@ -17,7 +17,7 @@ public record AbsentSpans(List<Part> parts) {
     public static final AbsentSpans EMPTY = new AbsentSpans(List.of());
 
     /** A reader's earlier parts are joined, which overstates the absence where a revision is least likely. */
-    private static final int MAX_PARTS_PER_READER = 8;
+    public static final int MAX_PARTS_PER_READER = 8;
 
     /** The {@code readerId} of a scan, whose fragment name is empty. */
     private static final int NO_READER = computeReaderId("");

@@ -1,5 +1,8 @@
 package org.australis.simulation.history;
 
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.engine.plan.QueryPlan;
+import java.util.Optional;
 import java.util.List;
 import java.util.NavigableMap;
 import org.australis.simulation.workload.Reference;
@@ -25,6 +28,11 @@ public record History(
     /** Returns whether a site was sending in a tick. */
     public boolean isSending(int site, int tick) {
         return sources.get(site).isSending(tick);
+    }
+
+    /** Returns the plan of a subscriber's query, unless the last sample lacks that query. */
+    public Optional<QueryPlan> findPlan(SubscriberHistory subscriber) {
+        return Optional.ofNullable(samples.lastEntry().getValue().catalog().find(QueryEntry.KIND, subscriber.getQuery().name())).map(QueryEntry::plan);
     }
 
     /** Returns the result of a query over all input, from its start on. */

@@ -1,5 +1,7 @@
 package org.australis.simulation.history;
 
+import org.australis.protocol.feed.MissingInput;
+import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +74,8 @@ public final class SubscriberHistory implements QueryListener {
     private final List<Receipt> receipts = new ArrayList<>();
     private final List<Long> notFoundTimes = new ArrayList<>();
     private final SpanSet tentativeSpans = new SpanSet();
+    private final IdentityHashMap<QueryEvent, List<List<MissingInput>>> labelsByEvent = new IdentityHashMap<>();
+    private List<List<MissingInput>> nextLabels = List.of();
     private Schema schema = Schema.of();
     private long queryStart = Timestamps.BEGINNING;
     private FeedState state = FeedState.STABLE;
@@ -101,6 +105,17 @@ public final class SubscriberHistory implements QueryListener {
     }
 
     @Override
+    public void onTentativeLabels(List<List<MissingInput>> labels) {
+        nextLabels = labels;
+    }
+
+    /** Returns the label of a version with its absent spans, which the event omits. */
+    public List<MissingInput> findLabel(QueryEvent.Tentative event, int versionIndex) {
+        List<List<MissingInput>> labels = labelsByEvent.get(event);
+        return labels == null ? event.versions().get(versionIndex).missing() : labels.get(versionIndex);
+    }
+
+    @Override
     public void onEvent(QueryEvent event) {
         Batch rows = Batch.EMPTY;
         switch (event) {
@@ -110,6 +125,7 @@ public final class SubscriberHistory implements QueryListener {
             }
             case QueryEvent.Tentative tentative -> {
                 rows = tentative.rows();
+labelsByEvent.put(event, nextLabels);
                 tentativeSpans.add(tentative.from(), tentative.to());
             }
             case QueryEvent.Undo undo -> tentativeSpans.remove(undo.from(), undo.to());

@@ -1,5 +1,6 @@
 package org.australis.simulation.invariant;
 
+import org.australis.engine.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +17,8 @@ public interface Invariant {
             new ClockSkew(),
             new Correction(),
             new Isolation(),
-            new TentativeRows(),
+            // Plans of several fragments name reachable fragments as absent (N202).
+new TentativeRows(QueryPlan::hasSingleFragment), new ExactLabels(QueryPlan::hasSingleFragment),
             new TentativeReplacement(),
             new Stall(),
             new Status(),

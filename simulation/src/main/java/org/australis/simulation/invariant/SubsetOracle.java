@@ -1,5 +1,6 @@
 package org.australis.simulation.invariant;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,12 +22,19 @@ final class SubsetOracle {
     private final Map<Row, Long> expectedCounts;
     private final Map<Row, Row> expectedRowsByGroup = new HashMap<>();
     private final Map<Row, Boolean> cachedAnswers = new HashMap<>();
+    private @Nullable InputBounds inputBounds;
 
     SubsetOracle(Reference reference, QueryTemplate template, long queryStart) {
         this.reference = reference;
         this.template = template;
         expectedCounts = countRows(reference.computeCompleteResult(template, queryStart));
         expectedCounts.keySet().forEach(row -> expectedRowsByGroup.put(row.getGroup(), row));
+        if (template == QueryTemplate.PIPELINE || template == QueryTemplate.DEEP_PIPELINE) {
+            // The values of a pipeline rise with its input, but a subset can rank any cell first.
+            for (Row row : reference.computeResultOfSql(template.getSelect().replace("row_rank <= 2", "row_rank <= 1000"))) {
+                expectedRowsByGroup.merge(row.getGroup(), row, (first, second) -> first.getLong(1) > second.getLong(1) ? first : second);
+            }
+        }
     }
 
     /** Returns whether {@code rows} are a sub-multiset of the result over all input. */
@@ -89,7 +97,12 @@ final class SubsetOracle {
                                 || (row.getLong(1) <= getExpectedValue(row, 1)
                                         && row.getLong(2) <= getExpectedValue(row, 2)));
             case FRAME_CHAIN, LONG_FRAME_CHAIN, CUMULATE_CHAIN -> row.getLong(2) == 0 && hasSmallerCount(row, 1);
-            default -> true;
+            case SESSION -> getInputBounds().canBeSession(row);
+            case CLUSTER -> getInputBounds().canBeCluster(row);
+            case NEAREST_VERSION -> getInputBounds().canBeSumOfVersions(row);
+            case PIPELINE, DEEP_PIPELINE -> (row.getLong(2) == 1 || row.getLong(2) == 2) && row.getLong(1) > 0 && row.getLong(1) <= getExpectedValue(row, 1);
+            case ALL_EVENTS, PROJECTION, UNION, REFERENCE_JOIN, SELF_JOIN, TUMBLE, HOP, FIRST_SITE ->
+                throw new IllegalStateException("template " + template + " is checked by its shape");
         };
     }
 
@@ -107,6 +120,13 @@ final class SubsetOracle {
     /** {@code column} is a sum of positive terms. A subset with the group's whole sum gives the expected row. */
     private boolean hasSmallerCount(Row row, int column) {
         return row.getLong(column) > 0 && row.getLong(column) < getExpectedValue(row, column);
+    }
+
+    private InputBounds getInputBounds() {
+        if (inputBounds == null) {
+            inputBounds = new InputBounds(reference);
+        }
+        return inputBounds;
     }
 
     private static Map<Row, Long> countRows(List<Row> rows) {

@@ -1,5 +1,7 @@
 package org.australis.simulation.invariant;
 
+import org.australis.engine.plan.QueryPlan;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,17 +26,16 @@ import org.australis.simulation.workload.Row;
 /**
  * Each tentative row is true for a subset of the input, and a version lacks no row that is independent of the input that it names as
  * absent.
+ *
+ * @param requiresFault selects the plans in which only a fragment that was really unreachable can hide input
  */
-final class TentativeRows implements Invariant {
-    /** {@code stableFrontier} is the subscriber's at the first delivery of the span, since a later event can repeat that version. */
-    private record Version(Receipt receipt, long stableFrontier, List<MissingInput> absentInput, List<Row> rows) {}
-
+record TentativeRows(Predicate<QueryPlan> requiresFault) implements Invariant {
     private record TableSite(String table, int site) {}
 
     @Override
     public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
-            List<Version> versions = listVersions(subscriber);
+            List<TentativeVersion> versions = TentativeVersion.listVersions(subscriber);
             SubsetOracle oracle =
                     new SubsetOracle(history.reference(), subscriber.getQuery().template(), subscriber.getQueryStart());
             versions.stream()
@@ -51,48 +52,17 @@ final class TentativeRows implements Invariant {
         }
     }
 
-    private static List<Version> listVersions(SubscriberHistory subscriber) {
-        List<Version> versions = new ArrayList<>();
-        NavigableMap<Long, Long> stableFrontiersByOutputEnd = new TreeMap<>();
-        long stableFrontier = Timestamps.BEGINNING;
-        for (Receipt receipt : subscriber.getReceipts()) {
-            if (receipt.event() instanceof QueryEvent.Stable event) {
-                stableFrontier = event.to();
-            } else if (receipt.event() instanceof QueryEvent.Tentative event) {
-                if (stableFrontiersByOutputEnd.ceilingKey(event.to()) == null) {
-                    stableFrontiersByOutputEnd.put(event.to(), stableFrontier);
-                }
-                List<List<Row>> rowsByVersion = receipt.listRowsByVersion();
-                for (int index = 0; index < rowsByVersion.size(); index++) {
-                    List<MissingInput> absentInput = event.versions().get(index).missing().stream()
-                            .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
-                            .toList();
-                    versions.add(new Version(
-                            receipt,
-                            stableFrontiersByOutputEnd.higherEntry(event.from()).getValue(),
-                            absentInput,
-                            rowsByVersion.get(index)));
-                }
-            }
-        }
-        return versions;
-    }
-
-    private static Optional<String> findOmittedRow(
-            History history, SubscriberHistory subscriber, List<Version> versions) {
+    private Optional<String> findOmittedRow(History history, SubscriberHistory subscriber, List<TentativeVersion> versions) {
         Map<Set<TableSite>, NavigableMap<Long, List<Row>>> requiredRowsByAbsentSites = new HashMap<>();
+        AbsentFragments fragments = new AbsentFragments(history, subscriber, history.findPlan(subscriber).filter(requiresFault).isPresent());
         boolean isConvex = subscriber.getQuery().template().getShape() != QueryTemplate.Shape.GENERAL;
-        for (Version version : versions) {
-            // An absent fragment can hide any site.
-            if (version.absentInput().stream()
-                            .allMatch(entry -> isConvex && entry.fragment().isEmpty())
-                    && version.receipt().event() instanceof QueryEvent.Tentative event) {
+        for (TentativeVersion version : versions) {
+            Set<TableSite> absentSites = findAbsentSites(history, version, fragments);
+            if (isConvex || absentSites.isEmpty()) {
                 Set<Row> rows = new HashSet<>(version.rows());
                 Optional<Row> omittedRow = requiredRowsByAbsentSites
-                        .computeIfAbsent(
-                                findAbsentSites(history, version),
-                                sites -> computeRequiredRows(history, subscriber, sites))
-                        .subMap(event.from(), event.to())
+                        .computeIfAbsent(absentSites, sites -> computeRequiredRows(history, subscriber, sites))
+                        .subMap(version.span().from(), version.span().to())
                         .values()
                         .stream()
                         .flatMap(List::stream)
@@ -107,19 +77,16 @@ final class TentativeRows implements Invariant {
         return Optional.empty();
     }
 
-    /**
-     * An incomplete version also lacks each added site whose start the stable output has not passed. A replica on the other side of a split
-     * cannot know that site's name.
-     */
-    private static Set<TableSite> findAbsentSites(History history, Version version) {
+    private static Set<TableSite> findAbsentSites(History history, TentativeVersion version, AbsentFragments fragments) {
         Set<TableSite> sites = new HashSet<>();
-        for (int site = 0; site < history.topology().getSiteCount(); site++) {
-            int firstTick = history.sources().get(site).getFirstTick();
-            boolean mayBeUnknown = firstTick > history.samples().firstKey()
-                    && InputData.getTickStart(firstTick) >= version.stableFrontier();
-            for (MissingInput entry : version.absentInput()) {
-                if (mayBeUnknown || entry.sites().contains(String.valueOf(site))) {
+        for (MissingInput entry : version.absentInput()) {
+            List<String> hiddenTables = fragments.listHiddenTables(version, entry.fragment());
+            for (int site = 0; site < history.topology().getSiteCount(); site++) {
+                if (version.mayLackUnknownSite(history, site) || entry.sites().contains(String.valueOf(site))) {
                     sites.add(new TableSite(entry.table(), site));
+                }
+                for (String table : hiddenTables) {
+                    sites.add(new TableSite(table, site));
                 }
             }
         }

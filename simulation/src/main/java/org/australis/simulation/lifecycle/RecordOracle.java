@@ -1,5 +1,6 @@
 package org.australis.simulation.lifecycle;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,14 +24,15 @@ final class RecordOracle {
      *
      * @param sqlNumber that of the version, or of a later one whose SQL fills the rest of its span after a failure
      * @param requiresStop whether only a replaced or dropped version can have it
+     * @param mayFail whether its SQL has input on which it can exceed the memory quota
      */
     private record Result(
             QueryVersion version,
             int sqlNumber,
             Map<Long, List<DeliveredRecord.Values>> rowsByTime,
-            boolean requiresStop) {
+            boolean requiresStop, boolean mayFail) {
         boolean continuesResult(Result failed) {
-            return version.equals(failed.version) && sqlNumber > failed.sqlNumber;
+            return failed.mayFail && version.equals(failed.version) && sqlNumber > failed.sqlNumber;
         }
     }
 
@@ -51,7 +53,7 @@ final class RecordOracle {
                     .mapToLong(QueryVersion::requestTime)
                     .reduce(dropRequestTime, Math::min);
             for (QueryVersion source : versions) {
-                if (source.equals(version) || (version.canFail() && source.number() > version.number())) {
+                if (source.equals(version) || (mayFail(version, version, streams) && canFollowReplacement(version, source))) {
                     addResults(
                             version,
                             source,
@@ -70,9 +72,11 @@ final class RecordOracle {
         results.forEach(result -> times.addAll(result.rowsByTime().keySet()));
         times.removeIf(time -> !record.containsTime(time) || uncertainTimes.contains(time, time + 1));
         Set<State> states = Set.of(new State(-1, Set.of()));
+        long previousTime = Timestamps.BEGINNING;
         for (long time : times) {
             List<DeliveredRecord.Values> actual = record.getRowsByTime().getOrDefault(time, List.of());
-            Set<State> candidates = listSuccessors(states, time);
+            Set<State> candidates = listSuccessors(states, previousTime, time);
+ previousTime = time;
             states = candidates.stream()
                     .filter(state -> findRows(state, time).equals(actual))
                     .collect(Collectors.toSet());
@@ -86,7 +90,7 @@ final class RecordOracle {
             }
         }
         if (!isDropped
-                && listSuccessors(states, Timestamps.END).stream()
+                && listSuccessors(states, previousTime, Timestamps.END).stream()
                         .allMatch(state -> results.get(state.resultIndex()).requiresStop())) {
             throw record.createViolation("has ignored a new stream in a version that was neither replaced nor dropped");
         }
@@ -97,7 +101,7 @@ final class RecordOracle {
     }
 
     /** Each state keeps its result, or turns to a version that it has not used. */
-    private Set<State> listSuccessors(Set<State> states, long time) {
+    private Set<State> listSuccessors(Set<State> states, long previousTime, long time) {
         Set<State> successors = new HashSet<>();
         for (int index = 0; index < results.size(); index++) {
             QueryVersion version = results.get(index).version();
@@ -107,13 +111,36 @@ final class RecordOracle {
             for (State state : states) {
                 Set<Integer> usedNumbers = new HashSet<>(state.usedNumbers());
                 if (state.resultIndex() == index
-                        || usedNumbers.add(version.number())
-                        || results.get(index).continuesResult(results.get(state.resultIndex()))) {
+                        || (usedNumbers.add(version.number()) ? canTakeOver(version, state, previousTime) : results.get(index).continuesResult(results.get(state.resultIndex())))) {
                     successors.add(new State(index, usedNumbers));
                 }
             }
         }
         return successors;
+    }
+
+    /** A confirmed version takes over at its boundary or never, and no version follows one whose statement came after its reply. */
+    private boolean canTakeOver(QueryVersion version, State state, long previousTime) {
+        return (!version.isConfirmed() || state.usedNumbers().isEmpty() || previousTime < version.boundary())
+                && versions.stream().noneMatch(used -> state.usedNumbers().contains(used.number()) && version.replyTime() < used.requestTime());
+    }
+
+    /** Returns whether another statement can have replaced {@code version} before {@code source}. A direct successor fills no span. */
+    private boolean canFollowReplacement(QueryVersion version, QueryVersion source) {
+        return source.number() > version.number()
+                && versions.stream().anyMatch(middle -> !middle.equals(version) && !middle.equals(source)
+                        && version.requestTime() < middle.replyTime() && middle.requestTime() < source.replyTime());
+    }
+
+    /** Returns whether the SQL of {@code source} can fail in the span of {@code version}, which needs a burst of rows in one second. */
+    private static boolean mayFail(QueryVersion version, QueryVersion source, List<? extends StreamHistory> streams) {
+        return source.canFail()
+                && streams.stream().filter(source.shape()::matches).anyMatch(stream -> {
+                    List<Long> seconds = Stream.concat(stream.getAcknowledgedSeconds().stream(), stream.getUncertainSeconds().stream())
+                            .filter(second -> !precedesStatement(second * Timestamps.SECOND, version))
+                            .toList();
+                    return Set.copyOf(seconds).size() < seconds.size();
+                });
     }
 
     /** Returns whether the replies allow that {@code version} produces the record at {@code time}. */
@@ -168,7 +195,7 @@ final class RecordOracle {
                         version,
                         source.number(),
                         computeRows(source, read, start),
-                        closeTime > latestEnd || !source.equals(version)));
+                        closeTime > latestEnd || !source.equals(version), mayFail(version, source, streams)));
             }
         }
         results.addAll(distinctResults);

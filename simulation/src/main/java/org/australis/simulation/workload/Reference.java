@@ -1,5 +1,8 @@
 package org.australis.simulation.workload;
 
+import org.australis.core.time.Span;
+import java.util.stream.IntStream;
+import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +46,7 @@ public final class Reference {
     public static QueryPlan getPlan(QueryTemplate template) {
         return PLANS.computeIfAbsent(
                 template,
-                key -> QueryPlanner.plan(SqlText.of(key.getSelect()), InputData.CATALOG, PlannerOptions.DEFAULT));
+                key -> planQuery(key.getSelect()));
     }
 
     public void addInput(String table, int site, int tick, Batch rows) {
@@ -77,6 +80,23 @@ public final class Reference {
     public List<Row> computeResultOverSites(QueryTemplate template, long start, BiPredicate<String, Integer> filter) {
         return computeResultOverBatches(
                 template, start, table -> selectBatches(table, segment -> filter.test(table, segment.site())));
+    }
+
+    /** Returns the result without the rows in the spans that {@code absentSpans} returns for their table and site. */
+    public List<Row> computeResultWithoutSpans(QueryTemplate template, long start, BiFunction<String, Integer, List<Span>> absentSpans) {
+        return computeResultOverBatches(template, start, table -> segments.stream()
+                .filter(segment -> segment.table().equals(table))
+                .map(segment -> removeSpans(segment.rows(), absentSpans.apply(table, segment.site())))
+                .toList());
+    }
+
+    /** Returns the result of any query over all input. */
+    public List<Row> computeResultOfSql(String select) {
+        return runPlan(planQuery(select), Timestamps.BEGINNING, table -> selectBatches(table, _ -> true));
+    }
+
+    public List<Row> listInputRows(String table) {
+        return Row.listRows(Batch.concatenate(selectBatches(table, _ -> true)), Objects.requireNonNull(InputData.CATALOG.findTable(table)).schema());
     }
 
     /** Returns the result over only the input rows with {@code ids}. Unknown and repeated ids are ignored. */
@@ -114,7 +134,21 @@ public final class Reference {
 
     private static List<Row> computeResultOverBatches(
             QueryTemplate template, long start, Function<String, List<Batch>> batchesByTable) {
-        QueryPlan plan = getPlan(template);
+        return runPlan(getPlan(template), start, batchesByTable);
+    }
+
+    private static QueryPlan planQuery(String select) {
+        return QueryPlanner.plan(SqlText.of(select), InputData.CATALOG, PlannerOptions.DEFAULT);
+    }
+
+    private static Batch removeSpans(Batch rows, List<Span> spans) {
+        int[] kept = IntStream.range(0, rows.rowCount())
+                .filter(row -> spans.stream().noneMatch(span -> span.from() <= rows.times()[row] && rows.times()[row] < span.to()))
+                .toArray();
+        return kept.length == rows.rowCount() ? rows : rows.gather(kept, kept.length);
+    }
+
+    private static List<Row> runPlan(QueryPlan plan, long start, Function<String, List<Batch>> batchesByTable) {
         Map<String, Batch> referenceTables = Map.of(InputData.LABELS, InputData.createLabels());
         LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, referenceTables, Long.MAX_VALUE));
         for (String table : InputData.listTables(0)) {

@@ -1,5 +1,7 @@
 package org.australis.simulation.invariant;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -93,6 +95,40 @@ class InvariantTest {
         assertViolation("TentativeRows", "omits row");
     }
 
+    @Test
+    void reachableFragmentThatIsNamedAsAbsentHidesNoRow() {
+        List<MissingInput> label = List.of(MissingInput.ofFragment(MissingInput.Cause.ABSENT, QUERY.name(), 0, 0, 0));
+        receipts.replaceAll(receipt -> receipt.event() instanceof QueryEvent.Tentative event
+                ? new Receipt(receipt.time(), new QueryEvent.Tentative(event.from(), event.to(), Batch.EMPTY, label), List.of())
+                : receipt);
+        assertViolation("TentativeRows", "omits row");
+    }
+
+    @Test
+    void wrongSumOverTheNamedInputViolatesExactLabels() {
+        findFirstWithRows(receipts, QueryEvent.Tentative.class).rows().getFirst().values().set(3, 0.125);
+        assertViolation("ExactLabels", "the result without");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N202", withExceptions = AssertionError.class)
+    void stagedQueryNamesExactlyWhatItLacks() {
+        Simulation simulation = new Simulation(1, new Topology(4, 2, 1), List.of(QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'staged'")));
+        List.of("r1", "r2", "r3").forEach(simulation.getNetwork()::isolate);
+        simulation.getSource(3).setSilent(true);
+        simulation.runFor(20 * SECOND);
+        simulation.getNetwork().heal();
+        simulation.runFor(20 * SECOND);
+        History staged = simulation.verify();
+        List<String> violations = new ArrayList<>();
+
+        for (Invariant invariant : List.of(new TentativeRows(_ -> true), new ExactLabels(_ -> true))) {
+            invariant.check(staged, (_, description) -> violations.add(description));
+        }
+System.out.println("OUT " + violations);
+        assertThat(violations).isEmpty();
+    }
+
     private void removeTentativeRows() {
         receipts.replaceAll(receipt -> receipt.event() instanceof QueryEvent.Tentative event
                 ? new Receipt(
@@ -173,7 +209,6 @@ class InvariantTest {
     }
 
     @Test
-    @ExpectedToFail(value = "C1", withExceptions = AssertionError.class)
     void tentativeSessionOfMoreRowsThanTheInputHasIsUnsafe() {
         History sessions = runRegionSplit(QuerySpec.of(QueryTemplate.SESSION, "regions = 'r1,r3'"));
         List<Object> values = findFirstWithRows(
@@ -260,7 +295,10 @@ class InvariantTest {
 
     @Test
     void freshnessRequiresMostRowsOfASplit() {
-        Set<Row> tentativeRows = new HashSet<>(subscriber.listRows(QueryEvent.Tentative.class));
+        Set<Row> tentativeRows = TentativeVersion.listVersions(subscriber).stream()
+                .filter(version -> !version.absentInput().isEmpty())
+                .flatMap(version -> version.rows().stream())
+                .collect(Collectors.toSet());
         assertThat(Freshness.listRequiredRows(history, subscriber).stream().filter(tentativeRows::contains))
                 .hasSizeGreaterThan(tentativeRows.size() * 3 / 4);
     }

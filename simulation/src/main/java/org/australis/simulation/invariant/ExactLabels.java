@@ -1,0 +1,94 @@
+package org.australis.simulation.invariant;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.australis.core.time.Span;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.AbsentSpans;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.simulation.history.History;
+import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Violation.Severity;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Row;
+
+/**
+ * Each tentative version is exactly the result over all input but the spans of sites that its label names. An absent fragment explains
+ * nothing. A version of a monotonic query may also keep the rows of those that it replaces.
+ *
+ * @param isChecked selects the plans whose labels must be exact
+ */
+record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
+    private record TableSite(String table, String site) {}
+
+    @Override
+    public void check(History history, Reporter reporter) {
+        for (SubscriberHistory subscriber : history.subscribers()) {
+            if (history.findPlan(subscriber).filter(isChecked).isPresent()) {
+                findInexactVersion(history, subscriber)
+                        .ifPresent(violation -> reporter.report(Severity.WRONG_STATUS, subscriber + ": " + violation));
+            }
+        }
+    }
+
+    private static Optional<String> findInexactVersion(History history, SubscriberHistory subscriber) {
+        Map<Map<TableSite, List<Span>>, NavigableMap<Long, List<Row>>> resultsByLabel = new HashMap<>();
+        boolean isMonotonic = subscriber.getQuery().template().getShape() == QueryTemplate.Shape.MONOTONIC;
+        for (TentativeVersion version : TentativeVersion.listVersions(subscriber)) {
+            if (!canBeExact(history, version)) {
+                continue;
+            }
+            List<Row> expectedRows = resultsByLabel
+                    .computeIfAbsent(collectAbsentSpans(version), label -> computeResult(history, subscriber, label))
+                    .subMap(version.span().from(), version.span().to())
+                    .values()
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList();
+            if (isMonotonic ? !version.rows().containsAll(expectedRows) : !version.rows().equals(expectedRows)) {
+                return Optional.of(version.receipt() + " has " + version.rows() + ", but the result without "
+                        + version.absentInput() + " is " + expectedRows);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A label cannot name an unknown site, and joins the oldest spans of a site that has too many. */
+    private static boolean canBeExact(History history, TentativeVersion version) {
+        return IntStream.range(0, history.topology().getSiteCount()).noneMatch(site -> version.mayLackUnknownSite(history, site))
+                && collectAbsentSpans(version).values().stream().allMatch(spans -> spans.size() < AbsentSpans.MAX_PARTS_PER_READER);
+    }
+
+    private static Map<TableSite, List<Span>> collectAbsentSpans(TentativeVersion version) {
+        Map<TableSite, List<Span>> spansBySite = new HashMap<>();
+        for (MissingInput entry : version.label()) {
+            if (entry.cause() != MissingInput.Cause.ABSENT) { continue; }
+            for (String site : entry.sites()) {
+                spansBySite.computeIfAbsent(new TableSite(entry.table(), site), _ -> new ArrayList<>()).addAll(
+                        entry.spans().getOrDefault(site, AbsentSpans.ALL_TIMES).parts().stream()
+                                .map(part -> new Span(part.from(), part.to()))
+                                .toList());
+            }
+        }
+        return spansBySite;
+    }
+
+    private static NavigableMap<Long, List<Row>> computeResult(
+            History history, SubscriberHistory subscriber, Map<TableSite, List<Span>> absentSpans) {
+        return history.reference()
+                .computeResultWithoutSpans(
+                        subscriber.getQuery().template(),
+                        subscriber.getQueryStart(),
+                        (table, site) -> absentSpans.getOrDefault(new TableSite(table, site.toString()), List.of()))
+                .stream()
+                .collect(Collectors.groupingBy(Row::time, TreeMap::new, Collectors.toList()));
+    }
+}
