@@ -241,7 +241,7 @@ final class LaneDriver implements StepExecutor.Listener {
             if (fetchingStep != null && (plan == null || isReadOutdated(fetchingStep, plan))) {
                 state.endStep();
             }
-            if (plan != null && state.getStep() == null) {
+            if (plan != null && state.getStep() == null && !policy.isSupersededByReplay(lane, union.getStableFrontier())) {
                 tryBeginStep(state, plan);
             }
         }

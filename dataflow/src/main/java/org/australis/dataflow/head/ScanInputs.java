@@ -144,7 +144,7 @@ final class ScanInputs {
                 .thenApply(reads -> {
                     Map<Integer, InputRows> rowsByPort = new TreeMap<>();
                     readsByPort.forEach((port, read) -> rowsByPort.put(port, read.resultNow()));
-                    return new StepInput(
+                    return new StepInput(plan.from(), 
                             reads.stream().mapToLong(InputRows::to).reduce(plan.limit(), Math::min), rowsByPort);
                 });
         if (!result.isDone()) {

@@ -8,16 +8,16 @@ import org.australis.dataflow.input.InputRows;
 import org.australis.dataflow.input.Provenance;
 
 /**
- * The table rows of one step, which ends at {@code to}.
+ * The table rows of one step, which covers {@code [from, to)}.
  *
  * @param rowsByPort has no entry for a scan that begins after the step. The rows of a port may reach beyond {@code to}.
  */
-record StepInput(long to, Map<Integer, InputRows> rowsByPort) {
+record StepInput(long from, long to, Map<Integer, InputRows> rowsByPort) {
     /** Returns an estimate. */
     long countRows() {
         long rowCount = 0;
         for (InputRows rows : rowsByPort.values()) {
-            rowCount += rows.rowCount();
+            rowCount += rows.to() <= to ? rows.rowCount() : Math.round(rows.rowCount() * ((double) to - from) / ((double) rows.to() - from));
         }
         return rowCount;
     }

@@ -45,6 +45,14 @@ final class StepPolicy {
                 : Long.MIN_VALUE;
     }
 
+    /** Returns whether {@code lane} trails over committed backlog, which the stable lane is going to replay no later than it could. */
+    boolean isSupersededByReplay(Lane lane, long committedFrontier) {
+        return lane.getCursor() < committedFrontier
+                && !lane.equals(lanes.getStableLane())
+                && !lane.equals(lanes.getForemostLane())
+                && findPriority(lane).isBacklog();
+    }
+
     /** Returns the latest end of the next step. Its input has about one origin, unless the lane is late or warms up. */
     long findStepLimit(Lane lane) {
         return lane.getCursor() < lane.getFrontier()
