@@ -55,7 +55,7 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
                     .toList();
             if (isMonotonic ? !version.rows().containsAll(expectedRows) : !version.rows().equals(expectedRows)) {
                 return Optional.of(version.receipt() + " has " + version.rows() + ", but the result without "
-                        + version.absentInput() + " is " + expectedRows);
+                        + version.label() + " is " + expectedRows);
             }
         }
         return Optional.empty();
