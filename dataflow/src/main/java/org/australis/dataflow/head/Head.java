@@ -182,13 +182,7 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public boolean isOverloaded() {
-        Lane lane = lanes.getForemostLane();
-        long originNanos = union.getTimeline().findOrigin(lane.getFrontier());
-        return !lane.isBetweenSteps()
-                && (lanes.hasOverdueInput(lane)
-                        || (originNanos != OriginTimeline.NO_ORIGIN
-                                && getNowNanos() - originNanos
-                                        > union.getTimeline().getDeadlineNanos() / 2));
+return driver.getPolicy().isOverloaded();
     }
 
     @Override

@@ -162,7 +162,7 @@ final class Lane {
         stepAbsences.addSpan(streams, start, Timestamps.END);
     }
 
-    private long getLookbackStart() {
+    long getLookbackStart() {
         return Timestamps.subtract(getFrontier(), lookback);
     }
 

@@ -73,6 +73,10 @@ final class LaneDriver implements StepExecutor.Listener {
         return states;
     }
 
+    StepPolicy getPolicy() {
+ return policy;
+}
+
     StepExecutor getExecutor() {
         return executor;
     }
@@ -118,6 +122,7 @@ final class LaneDriver implements StepExecutor.Listener {
             confirmer.advanceClock(now);
             runStateWaiters();
             confirmOutput();
+policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
             while (!isClosed) {
                 lanes.getLanes().reversed().forEach(this::advanceLane);
                 if (isClosed || !lanes.tryForkLane(now)) {
@@ -241,7 +246,7 @@ final class LaneDriver implements StepExecutor.Listener {
             if (fetchingStep != null && (plan == null || isReadOutdated(fetchingStep, plan))) {
                 state.endStep();
             }
-            if (plan != null && state.getStep() == null && !policy.isSupersededByReplay(lane, union.getStableFrontier())) {
+            if (plan != null && state.getStep() == null && !policy.mustYield(lane, union.getStableFrontier())) {
                 tryBeginStep(state, plan);
             }
         }

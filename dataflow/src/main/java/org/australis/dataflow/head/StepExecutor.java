@@ -68,6 +68,7 @@ final class StepExecutor {
     private final List<Runnable> programWaiters = new ArrayList<>();
 
     private long liveLoopNanos;
+    private long liveWorkerNanos;
 
     StepExecutor(HeadContext context, Listener listener) {
         clock = context.environment().clock();
@@ -94,6 +95,11 @@ final class StepExecutor {
         long nanos = liveLoopNanos;
         liveLoopNanos = 0;
         return nanos;
+    }
+
+    /** Returns the total duration of the steps over recent input, on any thread. */
+    long getLiveNanos() {
+        return liveLoopNanos + liveWorkerNanos;
     }
 
     /** Requests a thread for the next chunk of a runnable step. A repeated call only raises the priority of a step over backlog. */
@@ -193,6 +199,7 @@ final class StepExecutor {
         runningOperators.put(program, request.step.getState().getOperators());
         startNanosByProgram.put(program, clock.monotonicNanos());
         Consumer<Supplier<Result>> finisher = outcome -> {
+liveWorkerNanos += request.priority.isBacklog() ? 0 : getRunningNanos(program);
             runningOperators.remove(program);
             startNanosByProgram.remove(program);
             finishChunk(request, rowCount, outcome);

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.lane.CatchUpMonitor;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.TimeGrid;
@@ -17,11 +18,14 @@ final class StepPolicy {
     private final OriginTimeline timeline;
     private final TimeGrid stepGrid;
     private final long maxPacingNanos;
+    private final CatchUpMonitor catchUp;
+    private boolean catchesUpInOrder;
 
     /** Only steps that reach a time of {@code outputGrid} can have rows. */
     StepPolicy(Environment environment, LaneSet lanes, DeadlineQueue deadlines, TimeGrid outputGrid) {
         clock = environment.clock();
         this.lanes = lanes;
+catchUp = new CatchUpMonitor(environment.timeouts());
         this.deadlines = deadlines;
         timeline = deadlines.getTimeline();
         long heartbeatNanos = environment.timeouts().heartbeatIntervalNanos();
@@ -37,6 +41,10 @@ final class StepPolicy {
      * rows are not fetched at once, because another member may announce them before the usual one has sent them.
      */
     long findStartNanos(Lane lane, StepPlan plan) {
+        if (!lane.equals(lanes.getForemostLane()) && isForemostLaneLate()) {
+            // A thread of low priority still takes a share of the cores, so a replay slows to one step per deadline.
+            return lane.getLastStepNanos() + timeline.getDeadlineNanos();
+        }
         if (plan.needsFetch()) {
             return Timestamps.add(deadlines.findLastOrigin(plan.from()), timeline.getDeadlineNanos() / 4);
         }
@@ -45,12 +53,50 @@ final class StepPolicy {
                 : Long.MIN_VALUE;
     }
 
-    /** Returns whether {@code lane} trails over committed backlog, which the stable lane is going to replay no later than it could. */
-    boolean isSupersededByReplay(Lane lane, long committedFrontier) {
-        return lane.getCursor() < committedFrontier
-                && !lane.equals(lanes.getStableLane())
-                && !lane.equals(lanes.getForemostLane())
-                && findPriority(lane).isBacklog();
+    /**
+     * Returns whether a tentative lane must leave its processing time to another. A trailing lane yields to a late foremost one, and
+     * leaves committed backlog to the stable lane. All yield to a stable lane that would otherwise never reach them.
+     */
+    boolean mustYield(Lane lane, long committedFrontier) {
+        if (lane.equals(lanes.getStableLane())) {
+            return false;
+        }
+        return catchesUpInOrder
+                || (!lane.equals(lanes.getForemostLane())
+                        && (isForemostLaneLate() || (lane.getCursor() < committedFrontier && findPriority(lane).isBacklog())));
+    }
+
+    /** Returns whether live output is late for lack of processing time. */
+    boolean isOverloaded() {
+        return catchesUpInOrder || isForemostLaneLate();
+    }
+
+    /** Returns whether the foremost lane has input beyond half of its deadline, and waits only for processing time. */
+    private boolean isForemostLaneLate() {
+        Lane lane = lanes.getForemostLane();
+        long originNanos = timeline.findOrigin(lane.getFrontier());
+        return !lane.isBetweenSteps()
+                && (lanes.hasOverdueInput(lane)
+                        || (originNanos != OriginTimeline.NO_ORIGIN
+                                && clock.monotonicNanos() - originNanos > timeline.getDeadlineNanos() / 2));
+    }
+
+    /**
+     * Detects a correction that cannot end: no input is absent any more, no tentative output can be confirmed because its lookback
+     * lacks input, and the processing time does not suffice for two lanes.
+     */
+    void monitorCatchUp(long committedFrontier, long liveStepNanos) {
+        Lane foremost = lanes.getForemostLane();
+        long stableFrontier = lanes.getStableLane().getFrontier();
+        if (foremost.getLookbackStart() > stableFrontier
+                || foremost.equals(lanes.getStableLane())
+                || committedFrontier < timeline.getOverdueFrontier()) {
+            catchUp.reset();
+            catchesUpInOrder = false;
+        } else {
+            catchesUpInOrder |= catchUp.isDiverging(
+                    clock.monotonicNanos(), Timestamps.subtract(foremost.getFrontier(), stableFrontier), liveStepNanos);
+        }
     }
 
     /** Returns the latest end of the next step. Its input has about one origin, unless the lane is late or warms up. */

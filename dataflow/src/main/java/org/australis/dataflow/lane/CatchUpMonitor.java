@@ -6,7 +6,7 @@ import org.australis.core.io.Timeouts;
  * Detects a correction that cannot end. With a lookback longer than the backlog no tentative output is confirmed, so each row is
  * computed twice, which may exceed the spare processing time. See journal/long-lookbacks.md.
  */
-final class CatchUpMonitor {
+public final class CatchUpMonitor {
     /** A tentative lane that takes less than this fraction of a core is not what keeps the stable lane behind. */
     private static final int MIN_COST_DIVISOR = 25;
 
@@ -17,12 +17,12 @@ final class CatchUpMonitor {
     private long startLag;
     private long startLiveStepNanos;
 
-    CatchUpMonitor(Timeouts timeouts) {
+    public CatchUpMonitor(Timeouts timeouts) {
         periodNanos = PERIOD_SESSION_TIMEOUT_COUNT * timeouts.sessionTimeoutNanos();
     }
 
     /** Records that the stable lane waits for input, or needs no catching up. */
-    void reset() {
+    public void reset() {
         startNanos = Long.MAX_VALUE;
     }
 
@@ -32,7 +32,7 @@ final class CatchUpMonitor {
      * @param lag the event time between the lanes
      * @param liveStepNanos the total duration of the fragment's live steps
      */
-    boolean isDiverging(long now, long lag, long liveStepNanos) {
+    public boolean isDiverging(long now, long lag, long liveStepNanos) {
         if (startNanos != Long.MAX_VALUE && now - startNanos < periodNanos) {
             return false;
         }

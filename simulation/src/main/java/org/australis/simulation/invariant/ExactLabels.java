@@ -22,7 +22,7 @@ import org.australis.simulation.workload.Row;
 
 /**
  * Each tentative version is exactly the result over all input but the spans of sites that its label names. An absent fragment explains
- * nothing. A version of a monotonic query may also keep the rows of those that it replaces.
+ * nothing. A version of a monotonic query or a semi-join may also keep the rows of those that it replaces.
  *
  * @param isChecked selects the plans whose labels must be exact
  */
@@ -41,7 +41,7 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
 
     private static Optional<String> findInexactVersion(History history, SubscriberHistory subscriber) {
         Map<Map<TableSite, List<Span>>, NavigableMap<Long, List<Row>>> resultsByLabel = new HashMap<>();
-        boolean isMonotonic = subscriber.getQuery().template().getShape() == QueryTemplate.Shape.MONOTONIC;
+        boolean isMonotonic = subscriber.getQuery().template().getShape() == QueryTemplate.Shape.MONOTONIC || subscriber.getQuery().template() == QueryTemplate.SEMI_JOIN;
         for (TentativeVersion version : TentativeVersion.listVersions(subscriber)) {
             if (!canBeExact(history, version)) {
                 continue;
