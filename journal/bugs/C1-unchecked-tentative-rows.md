@@ -1,6 +1,6 @@
 # C1: Most tentative rows were not checked
 
-Status: open
+Status: fixed
 
 - **Found by** the review of the checks, a model.
 - **Symptom.** The simulation accepted any tentative row of 20 templates, and the benchmark any of `transient_alert`. That hid [K10](K10-mixed-lineages.md).
@@ -9,9 +9,10 @@ Status: open
   names as absent. No untrue row was found.
 - **Wrong guesses.** A semi-join's row over a subset need not be in the complete result: its first match can be later. A version cannot name a site
   that was added on the other side of a split, so such a site counts as absent until stable output has passed its start.
-- **Open part.** With absent input, the rows of `SESSION`, `CLUSTER`, `NEAREST_VERSION`, `PIPELINE` and `DEEP_PIPELINE` still pass.
-  `soak --chains` checks queries of that shape exactly.
-- **Test.** `InvariantTest`, whose case of a session is expected to fail.
+- **The last five templates.** With absent input, any row of `SESSION`, `CLUSTER`, `NEAREST_VERSION`, `PIPELINE` and `DEEP_PIPELINE` still passed. `InputBounds` now
+  decides exactly whether a session can exist, and bounds clusters and sums of versions. A pipeline's value is bounded by the complete result before its rank filter.
+  For queries of one fragment, `ExactLabels` recomputes each version from its label and requires equal rows.
+- **Tests.** `SubsetOracleTest` and `InvariantTest`.
 
 ## Fixed part: the benchmark accepted any tentative `transient_alert`
 

@@ -37,7 +37,7 @@ final class EventSequencer {
     private final long holdNanos;
     private final Predicate<List<Segment>> hasMemoryFor;
     private final Consumer<QueryEvent> listener;
-private final Consumer<List<List<MissingInput>>> labelListener;
+    private final Consumer<List<List<MissingInput>>> labelListener;
     private final OriginTimeline timeline;
     private final LatenessDetector lateness;
     private final CorrectionPacer pacer;
@@ -60,8 +60,9 @@ private final Consumer<List<List<MissingInput>>> labelListener;
             long holdNanos,
             MissingInput backlog,
             Predicate<List<Segment>> hasMemoryFor,
-            Consumer<QueryEvent> listener, Consumer<List<List<MissingInput>>> labelListener) {
-this.labelListener = labelListener;
+            Consumer<QueryEvent> listener,
+            Consumer<List<List<MissingInput>>> labelListener) {
+        this.labelListener = labelListener;
         this.hasMemoryFor = hasMemoryFor;
         this.clock = clock;
         this.feed = feed;
@@ -270,7 +271,7 @@ this.labelListener = labelListener;
             if (replacesDelivered) {
                 listener.accept(new QueryEvent.Undo(event.from(), event.to()));
             }
-labelListener.accept(versions.stream().map(Segment::missing).toList());
+            labelListener.accept(versions.stream().map(Segment::missing).toList());
             listener.accept(event);
         }
         pendingSpans.remove(pending.from(), end);

@@ -1,9 +1,9 @@
 package org.australis.client.subscriber;
 
-import org.australis.protocol.feed.MissingInput;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.feed.MissingInput;
 
 /** Receives a subscription's events on the endpoint's event loop. */
 public interface QueryListener {

@@ -310,7 +310,8 @@ public final class QuerySubscription {
                 description.maxDelayNanos() / 2,
                 describeOutput(description, MissingInput.Cause.BACKLOG, start),
                 segments -> requestMemory(segments, description),
-                this::deliver, listener::onTentativeLabels);
+                this::deliver,
+                listener::onTentativeLabels);
     }
 
     private FeedReceiver connect(AdminMethods.QueryDescription description, Feed target) {

@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
-import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.input.ScanReader;
 import org.australis.dataflow.lane.FragmentProgram;
 import org.australis.dataflow.lane.LaneMemory;
@@ -182,7 +181,7 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public boolean isOverloaded() {
-return driver.getPolicy().isOverloaded();
+        return driver.getPolicy().isOverloaded();
     }
 
     @Override

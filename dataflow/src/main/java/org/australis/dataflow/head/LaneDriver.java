@@ -74,8 +74,8 @@ final class LaneDriver implements StepExecutor.Listener {
     }
 
     StepPolicy getPolicy() {
- return policy;
-}
+        return policy;
+    }
 
     StepExecutor getExecutor() {
         return executor;
@@ -122,7 +122,7 @@ final class LaneDriver implements StepExecutor.Listener {
             confirmer.advanceClock(now);
             runStateWaiters();
             confirmOutput();
-policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
+            policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
             while (!isClosed) {
                 lanes.getLanes().reversed().forEach(this::advanceLane);
                 if (isClosed || !lanes.tryForkLane(now)) {

@@ -144,8 +144,10 @@ final class ScanInputs {
                 .thenApply(reads -> {
                     Map<Integer, InputRows> rowsByPort = new TreeMap<>();
                     readsByPort.forEach((port, read) -> rowsByPort.put(port, read.resultNow()));
-                    return new StepInput(plan.from(), 
-                            reads.stream().mapToLong(InputRows::to).reduce(plan.limit(), Math::min), rowsByPort);
+                    return new StepInput(
+                            plan.from(),
+                            reads.stream().mapToLong(InputRows::to).reduce(plan.limit(), Math::min),
+                            rowsByPort);
                 });
         if (!result.isDone()) {
             Futures.addCallbacks(result, _ -> {}, _ -> readsByPort.values().forEach(read -> read.cancel(false)));

@@ -199,7 +199,7 @@ final class StepExecutor {
         runningOperators.put(program, request.step.getState().getOperators());
         startNanosByProgram.put(program, clock.monotonicNanos());
         Consumer<Supplier<Result>> finisher = outcome -> {
-liveWorkerNanos += request.priority.isBacklog() ? 0 : getRunningNanos(program);
+            liveWorkerNanos += request.priority.isBacklog() ? 0 : getRunningNanos(program);
             runningOperators.remove(program);
             startNanosByProgram.remove(program);
             finishChunk(request, rowCount, outcome);

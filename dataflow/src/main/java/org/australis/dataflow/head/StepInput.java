@@ -17,7 +17,9 @@ record StepInput(long from, long to, Map<Integer, InputRows> rowsByPort) {
     long countRows() {
         long rowCount = 0;
         for (InputRows rows : rowsByPort.values()) {
-            rowCount += rows.to() <= to ? rows.rowCount() : Math.round(rows.rowCount() * ((double) to - from) / ((double) rows.to() - from));
+            rowCount += rows.to() <= to
+                    ? rows.rowCount()
+                    : Math.round(rows.rowCount() * ((double) to - from) / ((double) rows.to() - from));
         }
         return rowCount;
     }

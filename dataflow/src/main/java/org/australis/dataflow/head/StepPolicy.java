@@ -1,11 +1,11 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.lane.CatchUpMonitor;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.lane.CatchUpMonitor;
 
 /** Decides when the steps of a head's lanes run, how long they are, and in which order. It affects no row of the output. */
 final class StepPolicy {
@@ -25,7 +25,7 @@ final class StepPolicy {
     StepPolicy(Environment environment, LaneSet lanes, DeadlineQueue deadlines, TimeGrid outputGrid) {
         clock = environment.clock();
         this.lanes = lanes;
-catchUp = new CatchUpMonitor(environment.timeouts());
+        catchUp = new CatchUpMonitor(environment.timeouts());
         this.deadlines = deadlines;
         timeline = deadlines.getTimeline();
         long heartbeatNanos = environment.timeouts().heartbeatIntervalNanos();
@@ -63,7 +63,9 @@ catchUp = new CatchUpMonitor(environment.timeouts());
         }
         return catchesUpInOrder
                 || (!lane.equals(lanes.getForemostLane())
-                        && (isForemostLaneLate() || (lane.getCursor() < committedFrontier && findPriority(lane).isBacklog())));
+                        && (isForemostLaneLate()
+                                || (lane.getCursor() < committedFrontier
+                                        && findPriority(lane).isBacklog())));
     }
 
     /** Returns whether live output is late for lack of processing time. */

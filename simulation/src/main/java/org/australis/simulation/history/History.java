@@ -1,10 +1,10 @@
 package org.australis.simulation.history;
 
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.engine.plan.QueryPlan;
-import java.util.Optional;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.simulation.workload.Reference;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
@@ -32,7 +32,11 @@ public record History(
 
     /** Returns the plan of a subscriber's query, unless the last sample lacks that query. */
     public Optional<QueryPlan> findPlan(SubscriberHistory subscriber) {
-        return Optional.ofNullable(samples.lastEntry().getValue().catalog().find(QueryEntry.KIND, subscriber.getQuery().name())).map(QueryEntry::plan);
+        return Optional.ofNullable(samples.lastEntry()
+                        .getValue()
+                        .catalog()
+                        .find(QueryEntry.KIND, subscriber.getQuery().name()))
+                .map(QueryEntry::plan);
     }
 
     /** Returns the result of a query over all input, from its start on. */

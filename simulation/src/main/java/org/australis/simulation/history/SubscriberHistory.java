@@ -1,9 +1,8 @@
 package org.australis.simulation.history;
 
-import org.australis.protocol.feed.MissingInput;
-import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +20,7 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.Row;
 import org.australis.testkit.SimulatedWorld;
@@ -125,7 +125,7 @@ public final class SubscriberHistory implements QueryListener {
             }
             case QueryEvent.Tentative tentative -> {
                 rows = tentative.rows();
-labelsByEvent.put(event, nextLabels);
+                labelsByEvent.put(event, nextLabels);
                 tentativeSpans.add(tentative.from(), tentative.to());
             }
             case QueryEvent.Undo undo -> tentativeSpans.remove(undo.from(), undo.to());

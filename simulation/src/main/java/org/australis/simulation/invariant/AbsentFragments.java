@@ -24,7 +24,8 @@ final class AbsentFragments {
     AbsentFragments(History history, SubscriberHistory subscriber, boolean requiresFault) {
         this.requiresFault = requiresFault;
         history.samples().forEach((tick, sample) -> {
-            QueryEntry query = sample.catalog().find(QueryEntry.KIND, subscriber.getQuery().name());
+            QueryEntry query =
+                    sample.catalog().find(QueryEntry.KIND, subscriber.getQuery().name());
             if (query != null) {
                 addStage(tick, sample, query, query.stages().size() - 1, List.of());
             }
@@ -33,8 +34,12 @@ final class AbsentFragments {
 
     List<String> listHiddenTables(TentativeVersion version, String fragment) {
         int firstTick = InputData.getTick(Math.max(version.stableFrontier(), InputData.getTickStart(0)));
-        int faultTick = unreachableTicksByFragment.getOrDefault(fragment, new BitSet()).nextSetBit(firstTick);
-        return !requiresFault || (faultTick >= 0 && faultTick <= InputData.getTick(version.receipt().time()))
+        int faultTick =
+                unreachableTicksByFragment.getOrDefault(fragment, new BitSet()).nextSetBit(firstTick);
+        return !requiresFault
+                        || (faultTick >= 0
+                                && faultTick
+                                        <= InputData.getTick(version.receipt().time()))
                 ? tablesByFragment.getOrDefault(fragment, List.of())
                 : List.of();
     }
@@ -42,14 +47,19 @@ final class AbsentFragments {
     private void addStage(int tick, ClusterSample sample, QueryEntry query, int stage, List<String> consumers) {
         List<List<String>> partitions = query.stages().get(stage).replicasByPartition();
         for (int partition = 0; partition < partitions.size(); partition++) {
-            String name = MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), stage, partition, 0).fragment();
+            String name = MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), stage, partition, 0)
+                    .fragment();
             String role = ClusterSampler.getFragmentName(query, stage, partition);
             List<String> replicas = partitions.get(partition).stream()
                     .filter(node -> !sample.newAssignments().contains(List.of(role, node)))
                     .toList();
-            tablesByFragment.computeIfAbsent(name, _ -> streamTables(query.plan(), stage).toList());
-            if (consumers.stream().anyMatch(consumer -> replicas.stream().noneMatch(node -> sample.isLinked(consumer, node)))) {
-                unreachableTicksByFragment.computeIfAbsent(name, _ -> new BitSet()).set(tick);
+            tablesByFragment.computeIfAbsent(
+                    name, _ -> streamTables(query.plan(), stage).toList());
+            if (consumers.stream()
+                    .anyMatch(consumer -> replicas.stream().noneMatch(node -> sample.isLinked(consumer, node)))) {
+                unreachableTicksByFragment
+                        .computeIfAbsent(name, _ -> new BitSet())
+                        .set(tick);
             }
         }
         List<String> nodes = partitions.stream().flatMap(List::stream).toList();
@@ -60,6 +70,8 @@ final class AbsentFragments {
 
     private static Stream<String> streamTables(QueryPlan plan, int stage) {
         return plan.stages().get(stage).inputs().stream()
-                .flatMap(input -> input.scan() ? Stream.of(plan.scans().get(input.index()).table()) : streamTables(plan, input.index()));
+                .flatMap(input -> input.scan()
+                        ? Stream.of(plan.scans().get(input.index()).table())
+                        : streamTables(plan, input.index()));
     }
 }

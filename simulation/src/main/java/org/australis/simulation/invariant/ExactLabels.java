@@ -41,7 +41,8 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
 
     private static Optional<String> findInexactVersion(History history, SubscriberHistory subscriber) {
         Map<Map<TableSite, List<Span>>, NavigableMap<Long, List<Row>>> resultsByLabel = new HashMap<>();
-        boolean isMonotonic = subscriber.getQuery().template().getShape() == QueryTemplate.Shape.MONOTONIC || subscriber.getQuery().template() == QueryTemplate.SEMI_JOIN;
+        boolean isMonotonic = subscriber.getQuery().template().getShape() == QueryTemplate.Shape.MONOTONIC
+                || subscriber.getQuery().template() == QueryTemplate.SEMI_JOIN;
         for (TentativeVersion version : TentativeVersion.listVersions(subscriber)) {
             if (!canBeExact(history, version)) {
                 continue;
@@ -53,7 +54,9 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
                     .stream()
                     .flatMap(List::stream)
                     .toList();
-            if (isMonotonic ? !version.rows().containsAll(expectedRows) : !version.rows().equals(expectedRows)) {
+            if (isMonotonic
+                    ? !version.rows().containsAll(expectedRows)
+                    : !version.rows().equals(expectedRows)) {
                 return Optional.of(version.receipt() + " has " + version.rows() + ", but the result without "
                         + version.label() + " is " + expectedRows);
             }
@@ -63,17 +66,22 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
 
     /** A label cannot name an unknown site, and joins the oldest spans of a site that has too many. */
     private static boolean canBeExact(History history, TentativeVersion version) {
-        return IntStream.range(0, history.topology().getSiteCount()).noneMatch(site -> version.mayLackUnknownSite(history, site))
-                && collectAbsentSpans(version).values().stream().allMatch(spans -> spans.size() < AbsentSpans.MAX_PARTS_PER_READER);
+        return IntStream.range(0, history.topology().getSiteCount())
+                        .noneMatch(site -> version.mayLackUnknownSite(history, site))
+                && collectAbsentSpans(version).values().stream()
+                        .allMatch(spans -> spans.size() < AbsentSpans.MAX_PARTS_PER_READER);
     }
 
     private static Map<TableSite, List<Span>> collectAbsentSpans(TentativeVersion version) {
         Map<TableSite, List<Span>> spansBySite = new HashMap<>();
         for (MissingInput entry : version.label()) {
-            if (entry.cause() != MissingInput.Cause.ABSENT) { continue; }
+            if (entry.cause() != MissingInput.Cause.ABSENT) {
+                continue;
+            }
             for (String site : entry.sites()) {
-                spansBySite.computeIfAbsent(new TableSite(entry.table(), site), _ -> new ArrayList<>()).addAll(
-                        entry.spans().getOrDefault(site, AbsentSpans.ALL_TIMES).parts().stream()
+                spansBySite
+                        .computeIfAbsent(new TableSite(entry.table(), site), _ -> new ArrayList<>())
+                        .addAll(entry.spans().getOrDefault(site, AbsentSpans.ALL_TIMES).parts().stream()
                                 .map(part -> new Span(part.from(), part.to()))
                                 .toList());
             }
@@ -83,7 +91,8 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
 
     private static NavigableMap<Long, List<Row>> computeResult(
             History history, SubscriberHistory subscriber, Map<TableSite, List<Span>> absentSpans) {
-        return history.reference()
+        return history
+                .reference()
                 .computeResultWithoutSpans(
                         subscriber.getQuery().template(),
                         subscriber.getQueryStart(),

@@ -71,13 +71,17 @@ final class InputBounds {
     boolean canBeSumOfVersions(Row row) {
         long time = row.time();
         long maxSum = eventCountsByCell.keySet().stream()
-                .filter(cell -> !selectEvents(cell, time + 1 - InputData.TICK_NANOS, time + 1).isEmpty())
+                .filter(cell -> !selectEvents(cell, time + 1 - InputData.TICK_NANOS, time + 1)
+                        .isEmpty())
                 .mapToLong(cell -> versions.stream()
-                        .filter(version -> version.time() <= time && Math.abs(getCell(version, VERSION_CELL_COLUMN) - cell) <= 1)
+                        .filter(version ->
+                                version.time() <= time && Math.abs(getCell(version, VERSION_CELL_COLUMN) - cell) <= 1)
                         .mapToLong(version -> version.getLong(VERSION_ID_COLUMN))
                         .reduce(0, Math::max))
                 .sum();
-        return InputData.getTick(getTimestamp(row, 0)) == InputData.getTick(time) && 0 < row.getLong(1) && row.getLong(1) <= maxSum;
+        return InputData.getTick(getTimestamp(row, 0)) == InputData.getTick(time)
+                && 0 < row.getLong(1)
+                && row.getLong(1) <= maxSum;
     }
 
     private NavigableMap<Long, Long> selectEvents(int cell, long from, long to) {
@@ -93,6 +97,7 @@ final class InputBounds {
     }
 
     private static long getTimestamp(Row row, int column) {
-        return Timestamps.fromInstant((Instant) Objects.requireNonNull(row.values().get(column)));
+        return Timestamps.fromInstant(
+                (Instant) Objects.requireNonNull(row.values().get(column)));
     }
 }

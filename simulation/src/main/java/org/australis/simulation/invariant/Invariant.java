@@ -1,9 +1,9 @@
 package org.australis.simulation.invariant;
 
-import org.australis.engine.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.simulation.history.History;
 import org.australis.simulation.invariant.Violation.Severity;
 
@@ -18,7 +18,8 @@ public interface Invariant {
             new Correction(),
             new Isolation(),
             // Plans of several fragments name reachable fragments as absent (N202).
-new TentativeRows(QueryPlan::hasSingleFragment), new ExactLabels(QueryPlan::hasSingleFragment),
+            new TentativeRows(QueryPlan::hasSingleFragment),
+            new ExactLabels(QueryPlan::hasSingleFragment),
             new TentativeReplacement(),
             new Stall(),
             new Status(),

@@ -1,6 +1,5 @@
 package org.australis.simulation.invariant;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Reference;
 import org.australis.simulation.workload.Row;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether rows can be in a query's result over a subset of the input. The answer is exact for a row that identifies its input
@@ -31,8 +31,10 @@ final class SubsetOracle {
         expectedCounts.keySet().forEach(row -> expectedRowsByGroup.put(row.getGroup(), row));
         if (template == QueryTemplate.PIPELINE || template == QueryTemplate.DEEP_PIPELINE) {
             // The values of a pipeline rise with its input, but a subset can rank any cell first.
-            for (Row row : reference.computeResultOfSql(template.getSelect().replace("row_rank <= 2", "row_rank <= 1000"))) {
-                expectedRowsByGroup.merge(row.getGroup(), row, (first, second) -> first.getLong(1) > second.getLong(1) ? first : second);
+            for (Row row :
+                    reference.computeResultOfSql(template.getSelect().replace("row_rank <= 2", "row_rank <= 1000"))) {
+                expectedRowsByGroup.merge(
+                        row.getGroup(), row, (first, second) -> first.getLong(1) > second.getLong(1) ? first : second);
             }
         }
     }
@@ -100,7 +102,10 @@ final class SubsetOracle {
             case SESSION -> getInputBounds().canBeSession(row);
             case CLUSTER -> getInputBounds().canBeCluster(row);
             case NEAREST_VERSION -> getInputBounds().canBeSumOfVersions(row);
-            case PIPELINE, DEEP_PIPELINE -> (row.getLong(2) == 1 || row.getLong(2) == 2) && row.getLong(1) > 0 && row.getLong(1) <= getExpectedValue(row, 1);
+            case PIPELINE, DEEP_PIPELINE ->
+                (row.getLong(2) == 1 || row.getLong(2) == 2)
+                        && row.getLong(1) > 0
+                        && row.getLong(1) <= getExpectedValue(row, 1);
             case ALL_EVENTS, PROJECTION, UNION, REFERENCE_JOIN, SELF_JOIN, TUMBLE, HOP, FIRST_SITE ->
                 throw new IllegalStateException("template " + template + " is checked by its shape");
         };

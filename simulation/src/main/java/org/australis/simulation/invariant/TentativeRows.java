@@ -1,8 +1,5 @@
 package org.australis.simulation.invariant;
 
-import org.australis.engine.plan.QueryPlan;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,15 +8,13 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.australis.client.subscriber.QueryEvent;
-import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
-import org.australis.simulation.history.SubscriberHistory.Receipt;
 import org.australis.simulation.invariant.Violation.Severity;
-import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 
@@ -52,9 +47,13 @@ record TentativeRows(Predicate<QueryPlan> requiresFault) implements Invariant {
         }
     }
 
-    private Optional<String> findOmittedRow(History history, SubscriberHistory subscriber, List<TentativeVersion> versions) {
+    private Optional<String> findOmittedRow(
+            History history, SubscriberHistory subscriber, List<TentativeVersion> versions) {
         Map<Set<TableSite>, NavigableMap<Long, List<Row>>> requiredRowsByAbsentSites = new HashMap<>();
-        AbsentFragments fragments = new AbsentFragments(history, subscriber, history.findPlan(subscriber).filter(requiresFault).isPresent());
+        AbsentFragments fragments = new AbsentFragments(
+                history,
+                subscriber,
+                history.findPlan(subscriber).filter(requiresFault).isPresent());
         boolean isConvex = subscriber.getQuery().template().getShape() != QueryTemplate.Shape.GENERAL;
         for (TentativeVersion version : versions) {
             Set<TableSite> absentSites = findAbsentSites(history, version, fragments);
@@ -77,7 +76,8 @@ record TentativeRows(Predicate<QueryPlan> requiresFault) implements Invariant {
         return Optional.empty();
     }
 
-    private static Set<TableSite> findAbsentSites(History history, TentativeVersion version, AbsentFragments fragments) {
+    private static Set<TableSite> findAbsentSites(
+            History history, TentativeVersion version, AbsentFragments fragments) {
         Set<TableSite> sites = new HashSet<>();
         for (MissingInput entry : version.absentInput()) {
             List<String> hiddenTables = fragments.listHiddenTables(version, entry.fragment());

@@ -21,7 +21,13 @@ import org.australis.simulation.workload.Row;
  * @param absentInput what the event names as absent
  * @param label the entries of all causes, with their absent spans
  */
-record TentativeVersion(Receipt receipt, Span span, long stableFrontier, List<MissingInput> absentInput, List<MissingInput> label, List<Row> rows) {
+record TentativeVersion(
+        Receipt receipt,
+        Span span,
+        long stableFrontier,
+        List<MissingInput> absentInput,
+        List<MissingInput> label,
+        List<Row> rows) {
     static List<TentativeVersion> listVersions(SubscriberHistory subscriber) {
         List<TentativeVersion> versions = new ArrayList<>();
         NavigableMap<Long, Long> stableFrontiersByOutputEnd = new TreeMap<>();
@@ -39,9 +45,11 @@ record TentativeVersion(Receipt receipt, Span span, long stableFrontier, List<Mi
                             .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
                             .toList();
                     versions.add(new TentativeVersion(
-                            receipt, new Span(event.from(), event.to()),
+                            receipt,
+                            new Span(event.from(), event.to()),
                             stableFrontiersByOutputEnd.higherEntry(event.from()).getValue(),
-                            absentInput, subscriber.findLabel(event, index),
+                            absentInput,
+                            subscriber.findLabel(event, index),
                             rowsByVersion.get(index)));
                 }
             }
@@ -49,13 +57,14 @@ record TentativeVersion(Receipt receipt, Span span, long stableFrontier, List<Mi
         return versions;
     }
 
-
     /**
      * Returns whether the version may lack a site without naming it, because the stable output has not passed the start of that added site. A
      * replica on the other side of a split cannot know its name.
      */
     boolean mayLackUnknownSite(History history, int site) {
         int firstTick = history.sources().get(site).getFirstTick();
-        return !absentInput.isEmpty() && firstTick > history.samples().firstKey() && InputData.getTickStart(firstTick) >= stableFrontier;
+        return !absentInput.isEmpty()
+                && firstTick > history.samples().firstKey()
+                && InputData.getTickStart(firstTick) >= stableFrontier;
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.simulation.lifecycle;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -10,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.membership.QueryShape;
@@ -30,7 +30,8 @@ final class RecordOracle {
             QueryVersion version,
             int sqlNumber,
             Map<Long, List<DeliveredRecord.Values>> rowsByTime,
-            boolean requiresStop, boolean mayFail) {
+            boolean requiresStop,
+            boolean mayFail) {
         boolean continuesResult(Result failed) {
             return failed.mayFail && version.equals(failed.version) && sqlNumber > failed.sqlNumber;
         }
@@ -53,7 +54,8 @@ final class RecordOracle {
                     .mapToLong(QueryVersion::requestTime)
                     .reduce(dropRequestTime, Math::min);
             for (QueryVersion source : versions) {
-                if (source.equals(version) || (mayFail(version, version, streams) && canFollowReplacement(version, source))) {
+                if (source.equals(version)
+                        || (mayFail(version, version, streams) && canFollowReplacement(version, source))) {
                     addResults(
                             version,
                             source,
@@ -76,7 +78,7 @@ final class RecordOracle {
         for (long time : times) {
             List<DeliveredRecord.Values> actual = record.getRowsByTime().getOrDefault(time, List.of());
             Set<State> candidates = listSuccessors(states, previousTime, time);
- previousTime = time;
+            previousTime = time;
             states = candidates.stream()
                     .filter(state -> findRows(state, time).equals(actual))
                     .collect(Collectors.toSet());
@@ -111,7 +113,9 @@ final class RecordOracle {
             for (State state : states) {
                 Set<Integer> usedNumbers = new HashSet<>(state.usedNumbers());
                 if (state.resultIndex() == index
-                        || (usedNumbers.add(version.number()) ? canTakeOver(version, state, previousTime) : results.get(index).continuesResult(results.get(state.resultIndex())))) {
+                        || (usedNumbers.add(version.number())
+                                ? canTakeOver(version, state, previousTime)
+                                : results.get(index).continuesResult(results.get(state.resultIndex())))) {
                     successors.add(new State(index, usedNumbers));
                 }
             }
@@ -122,21 +126,27 @@ final class RecordOracle {
     /** A confirmed version takes over at its boundary or never, and no version follows one whose statement came after its reply. */
     private boolean canTakeOver(QueryVersion version, State state, long previousTime) {
         return (!version.isConfirmed() || state.usedNumbers().isEmpty() || previousTime < version.boundary())
-                && versions.stream().noneMatch(used -> state.usedNumbers().contains(used.number()) && version.replyTime() < used.requestTime());
+                && versions.stream()
+                        .noneMatch(used -> state.usedNumbers().contains(used.number())
+                                && version.replyTime() < used.requestTime());
     }
 
     /** Returns whether another statement can have replaced {@code version} before {@code source}. A direct successor fills no span. */
     private boolean canFollowReplacement(QueryVersion version, QueryVersion source) {
         return source.number() > version.number()
-                && versions.stream().anyMatch(middle -> !middle.equals(version) && !middle.equals(source)
-                        && version.requestTime() < middle.replyTime() && middle.requestTime() < source.replyTime());
+                && versions.stream()
+                        .anyMatch(middle -> !middle.equals(version)
+                                && !middle.equals(source)
+                                && version.requestTime() < middle.replyTime()
+                                && middle.requestTime() < source.replyTime());
     }
 
     /** Returns whether the SQL of {@code source} can fail in the span of {@code version}, which needs a burst of rows in one second. */
     private static boolean mayFail(QueryVersion version, QueryVersion source, List<? extends StreamHistory> streams) {
         return source.canFail()
                 && streams.stream().filter(source.shape()::matches).anyMatch(stream -> {
-                    List<Long> seconds = Stream.concat(stream.getAcknowledgedSeconds().stream(), stream.getUncertainSeconds().stream())
+                    List<Long> seconds = Stream.concat(
+                                    stream.getAcknowledgedSeconds().stream(), stream.getUncertainSeconds().stream())
                             .filter(second -> !precedesStatement(second * Timestamps.SECOND, version))
                             .toList();
                     return Set.copyOf(seconds).size() < seconds.size();
@@ -195,7 +205,8 @@ final class RecordOracle {
                         version,
                         source.number(),
                         computeRows(source, read, start),
-                        closeTime > latestEnd || !source.equals(version), mayFail(version, source, streams)));
+                        closeTime > latestEnd || !source.equals(version),
+                        mayFail(version, source, streams)));
             }
         }
         results.addAll(distinctResults);

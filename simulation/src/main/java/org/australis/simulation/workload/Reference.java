@@ -1,19 +1,19 @@
 package org.australis.simulation.workload;
 
-import org.australis.core.time.Span;
-import java.util.stream.IntStream;
-import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.QueryPlan;
@@ -44,9 +44,7 @@ public final class Reference {
     private final Map<RowId, Batch> rowsById = new HashMap<>();
 
     public static QueryPlan getPlan(QueryTemplate template) {
-        return PLANS.computeIfAbsent(
-                template,
-                key -> planQuery(key.getSelect()));
+        return PLANS.computeIfAbsent(template, key -> planQuery(key.getSelect()));
     }
 
     public void addInput(String table, int site, int tick, Batch rows) {
@@ -83,11 +81,15 @@ public final class Reference {
     }
 
     /** Returns the result without the rows in the spans that {@code absentSpans} returns for their table and site. */
-    public List<Row> computeResultWithoutSpans(QueryTemplate template, long start, BiFunction<String, Integer, List<Span>> absentSpans) {
-        return computeResultOverBatches(template, start, table -> segments.stream()
-                .filter(segment -> segment.table().equals(table))
-                .map(segment -> removeSpans(segment.rows(), absentSpans.apply(table, segment.site())))
-                .toList());
+    public List<Row> computeResultWithoutSpans(
+            QueryTemplate template, long start, BiFunction<String, Integer, List<Span>> absentSpans) {
+        return computeResultOverBatches(
+                template,
+                start,
+                table -> segments.stream()
+                        .filter(segment -> segment.table().equals(table))
+                        .map(segment -> removeSpans(segment.rows(), absentSpans.apply(table, segment.site())))
+                        .toList());
     }
 
     /** Returns the result of any query over all input. */
@@ -96,7 +98,9 @@ public final class Reference {
     }
 
     public List<Row> listInputRows(String table) {
-        return Row.listRows(Batch.concatenate(selectBatches(table, _ -> true)), Objects.requireNonNull(InputData.CATALOG.findTable(table)).schema());
+        return Row.listRows(
+                Batch.concatenate(selectBatches(table, _ -> true)),
+                Objects.requireNonNull(InputData.CATALOG.findTable(table)).schema());
     }
 
     /** Returns the result over only the input rows with {@code ids}. Unknown and repeated ids are ignored. */
@@ -143,7 +147,8 @@ public final class Reference {
 
     private static Batch removeSpans(Batch rows, List<Span> spans) {
         int[] kept = IntStream.range(0, rows.rowCount())
-                .filter(row -> spans.stream().noneMatch(span -> span.from() <= rows.times()[row] && rows.times()[row] < span.to()))
+                .filter(row -> spans.stream()
+                        .noneMatch(span -> span.from() <= rows.times()[row] && rows.times()[row] < span.to()))
                 .toArray();
         return kept.length == rows.rowCount() ? rows : rows.gather(kept, kept.length);
     }

@@ -1,13 +1,12 @@
 package org.australis.simulation.invariant;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.protocol.feed.FeedState;
@@ -99,21 +98,31 @@ class InvariantTest {
     void reachableFragmentThatIsNamedAsAbsentHidesNoRow() {
         List<MissingInput> label = List.of(MissingInput.ofFragment(MissingInput.Cause.ABSENT, QUERY.name(), 0, 0, 0));
         receipts.replaceAll(receipt -> receipt.event() instanceof QueryEvent.Tentative event
-                ? new Receipt(receipt.time(), new QueryEvent.Tentative(event.from(), event.to(), Batch.EMPTY, label), List.of())
+                ? new Receipt(
+                        receipt.time(),
+                        new QueryEvent.Tentative(event.from(), event.to(), Batch.EMPTY, label),
+                        List.of())
                 : receipt);
         assertViolation("TentativeRows", "omits row");
     }
 
     @Test
     void wrongSumOverTheNamedInputViolatesExactLabels() {
-        findFirstWithRows(receipts, QueryEvent.Tentative.class).rows().getFirst().values().set(3, 0.125);
+        findFirstWithRows(receipts, QueryEvent.Tentative.class)
+                .rows()
+                .getFirst()
+                .values()
+                .set(3, 0.125);
         assertViolation("ExactLabels", "the result without");
     }
 
     @Test
     @ExpectedToFail(value = "N202", withExceptions = AssertionError.class)
     void stagedQueryNamesExactlyWhatItLacks() {
-        Simulation simulation = new Simulation(1, new Topology(4, 2, 1), List.of(QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'staged'")));
+        Simulation simulation = new Simulation(
+                1,
+                new Topology(4, 2, 1),
+                List.of(QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'staged'")));
         List.of("r1", "r2", "r3").forEach(simulation.getNetwork()::isolate);
         simulation.getSource(3).setSilent(true);
         simulation.runFor(20 * SECOND);
@@ -125,7 +134,7 @@ class InvariantTest {
         for (Invariant invariant : List.of(new TentativeRows(_ -> true), new ExactLabels(_ -> true))) {
             invariant.check(staged, (_, description) -> violations.add(description));
         }
-System.out.println("OUT " + violations);
+        System.out.println("OUT " + violations);
         assertThat(violations).isEmpty();
     }
 
@@ -166,7 +175,9 @@ System.out.println("OUT " + violations);
     @Test
     void tentativeEventBetweenTwoSamplesViolatesCorrection() {
         Receipt tentative = findFirstWithRows(receipts, QueryEvent.Tentative.class);
-        int index = receipts.size() - 4;
+        long time = InputData.getTickStart(history.samples().lastKey()) - SECOND / 2;
+        int index =
+                (int) receipts.stream().filter(receipt -> receipt.time() < time).count();
         receipts.add(index, new Receipt(receipts.get(index).time(), tentative.event(), tentative.rows()));
         assertViolation("Correction", "the last fault ended");
     }
@@ -290,7 +301,8 @@ System.out.println("OUT " + violations);
         assertThat(Invariant.checkAll(history))
                 .extracting(Violation::severity)
                 .startsWith(Violation.Severity.SAFETY)
-                .endsWith(Violation.Severity.FALSE_STABLE);
+                .contains(Violation.Severity.FALSE_STABLE)
+                .isSorted();
     }
 
     @Test

@@ -1,22 +1,22 @@
 package org.australis.simulation.invariant;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.australis.simulation.workload.QueryTemplate;
-import org.australis.simulation.workload.InputData;
-import org.australis.core.time.Timestamps;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.workload.QueryTemplate.SEMI_JOIN;
 
 import java.util.List;
+import java.util.SplittableRandom;
+import org.australis.core.time.Timestamps;
 import org.australis.simulation.Simulation;
+import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Reference;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SubsetOracleTest {
     @ParameterizedTest
@@ -36,7 +36,9 @@ class SubsetOracleTest {
         for (int subset = 0; subset < 10; subset++) {
             List<Row> rows = reference.computeResult(template, (_, _) -> random.nextInt(3) > 0);
             assertThat(rows).isNotEmpty().allMatch(row -> oracle.canBeResultOfSubset(List.of(row)));
-            assertThat(rows).noneMatch(row -> oracle.canBeResultOfSubset(List.of(new Row(row.time() + 60 * SECOND, row.values()))));
+            assertThat(rows)
+                    .noneMatch(row ->
+                            oracle.canBeResultOfSubset(List.of(new Row(row.time() + 60 * SECOND, row.values()))));
             for (long value : List.of(0L, 1_000_000L)) {
                 rows.forEach(row -> row.values().set(valueColumn, value));
                 assertThat(rows).noneMatch(row -> oracle.canBeResultOfSubset(List.of(row)));

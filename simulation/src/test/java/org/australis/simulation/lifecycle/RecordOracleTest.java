@@ -63,24 +63,29 @@ class RecordOracleTest {
 
     @Test
     void laterSqlFillsOnlyTheSpanOfAVersionThatCanFail() {
-        QueryShape pairs = new QueryShape(QueryShape.Kind.DISTINCT_PAIRS, new QueryShape.Selection("readings", List.of(3)), SELECTION);
+        QueryShape pairs = new QueryShape(
+                QueryShape.Kind.DISTINCT_PAIRS, new QueryShape.Selection("readings", List.of(3)), SELECTION);
         QueryVersion second = TIMED_OUT.withReply(3, SECOND);
         QueryVersion third = new QueryVersion(2, FILTER, 4).withReply(5, 2 * SECOND);
 
         QueryVersion failing = new QueryVersion(0, pairs, 0).withReply(1, BEGINNING);
-        List<StreamHistory> withBurst = List.of(STREAMS.getFirst(), new FixedStream("readings", 3, List.of(0L, 0L), List.of(), 0, 1, END));
+        List<StreamHistory> withBurst =
+                List.of(STREAMS.getFirst(), new FixedStream("readings", 3, List.of(0L, 0L), List.of(), 0, 1, END));
         RecordOracle oracle = new RecordOracle(List.of(failing, second, third), withBurst, BEGINNING, END);
 
         oracle.checkRecord(createRecord(2, 1, 2));
         assertRejection(oracle, createRecord(1, 1, 2));
-        assertRejection(new RecordOracle(List.of(failing, second, third), STREAMS, BEGINNING, END), createRecord(2, 1, 2));
-        assertRejection(new RecordOracle(List.of(FIRST, second, third), withBurst, BEGINNING, END), createRecord(2, 1, 2));
+        assertRejection(
+                new RecordOracle(List.of(failing, second, third), STREAMS, BEGINNING, END), createRecord(2, 1, 2));
+        assertRejection(
+                new RecordOracle(List.of(FIRST, second, third), withBurst, BEGINNING, END), createRecord(2, 1, 2));
     }
 
     @Test
     void cancelledVersionProducesNothing() {
         QueryVersion scheduled = TIMED_OUT.withReply(3, 2 * SECOND);
-        RecordOracle oracle = new RecordOracle(List.of(FIRST, scheduled, new QueryVersion(2, FILTER, 4)), STREAMS, BEGINNING, END);
+        RecordOracle oracle =
+                new RecordOracle(List.of(FIRST, scheduled, new QueryVersion(2, FILTER, 4)), STREAMS, BEGINNING, END);
 
         oracle.checkRecord(createRecord(0, 2, 2));
         assertRejection(oracle, createRecord(0, 2, 1));
@@ -88,7 +93,8 @@ class RecordOracleTest {
 
     @Test
     void overlappingReplacementTakesOverAtItsBoundaryOrNever() {
-        List<QueryVersion> versions = List.of(FIRST, TIMED_OUT.withReply(5, SECOND), new QueryVersion(2, FILTER, 3).withReply(4, 0));
+        List<QueryVersion> versions =
+                List.of(FIRST, TIMED_OUT.withReply(5, SECOND), new QueryVersion(2, FILTER, 3).withReply(4, 0));
         RecordOracle oracle = new RecordOracle(versions, STREAMS, BEGINNING, END);
 
         oracle.checkRecord(createRecord(2, 1, 1));
