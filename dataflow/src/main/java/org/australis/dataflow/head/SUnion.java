@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.australis.catalog.metadata.QueryStreams;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.input.InputProvider;
@@ -94,7 +95,10 @@ final class SUnion implements LaneInput, ScanReader.Listener {
 
     @Override
     public long getStableFrontier() {
-        return Math.min(inputs.findCommittedFrontier(), query.findOutputEnd());
+        long limit = query.findOutputEnd() == Timestamps.END
+                ? inputs.findClosedEventLimit(query.getEntry().plan())
+                : query.findOutputEnd();
+        return Math.min(inputs.findCommittedFrontier(), limit);
     }
 
     @Override

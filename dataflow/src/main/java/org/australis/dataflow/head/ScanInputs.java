@@ -79,6 +79,23 @@ final class ScanInputs {
         return frontier;
     }
 
+    /**
+     * Returns the end of the results if only versions remain unclosed, and otherwise {@code Timestamps.END}. Versions can be sent far
+     * ahead, and the next event stream could not start before the stable output.
+     */
+    long findClosedEventLimit(QueryPlan plan) {
+        long rowsEnd = Timestamps.BEGINNING;
+        boolean hasOpenVersions = false;
+        for (int port = 0; port < readers.size() && !versionPorts.isEmpty(); port++) {
+            if (versionPorts.get(port)) {
+                hasOpenVersions |= readers.get(port).getStableFrontier() != Timestamps.END;
+            } else {
+                rowsEnd = Math.max(rowsEnd, readers.get(port).findClosedRowsEnd());
+            }
+        }
+        return hasOpenVersions ? plan.computeResultEnd(rowsEnd) : Timestamps.END;
+    }
+
     /** See {@link LaneInput#findCoverage}. */
     LaneInput.Coverage findCoverage(long from, long limit) {
         long to = limit;

@@ -65,8 +65,8 @@ final class HeadFixture implements StageOutput {
         }
 
         @Override
-        public @Nullable String describeRestoreHold() {
-            return null;
+        public String describeRestoreHold() {
+            return "";
         }
 
         @Override
