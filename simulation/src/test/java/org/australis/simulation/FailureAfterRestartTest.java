@@ -59,6 +59,8 @@ class FailureAfterRestartTest extends FailingQueryFixture {
         String addedNode = listReplicas().getLast();
         process.restart();
         process.delayBackground(20 * SECOND);
+        // A step over input that is past its deadline is no background work.
+        process.setMaxStepNanos(10 * SECOND);
         script.world.runUntil(() -> !listReplicas().contains(addedNode), 20 * SECOND);
         sendSeconds(40);
 
