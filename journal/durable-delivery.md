@@ -1,0 +1,37 @@
+# The delivered frontier is durable
+
+## Problem
+
+A failed query's replacement must begin at or after every stable row that was delivered, and should leave no gap. Output was delivered up to 10 s before its
+sync, and its end was kept only in the boot memory. After a reboot ([N542](bugs/N542-failure-after-reboot.md)), or on a node that was down when the query was
+created (N702), the end was unknown and the replacement was refused.
+
+## Decision
+
+The last stage delivers stable output only up to a frontier that its node has synced. The rows are not synced earlier than before, since they can be recomputed.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which stages wait? | All; the last | The last. Eight fsyncs in a chain would add up, and only the last stage delivers. Earlier stages keep their frontier in memory. |
+| Which file? | A log with a sync marker; a snapshot; pages that are overwritten | Pages of one sector. The others take two fsyncs per commit and need free space. A sector write is atomic, so an invalid page is damage, never a torn write. |
+| When does a commit start? | At once; at most every 25 ms | At once if none has started for 25 ms. A fast disk would otherwise get one fsync per step and replica. |
+| What if the disk stalls? | Stop; deliver as tentative | Tentative, at the stage's deadline, with the cause `uncommitted`. Rows that are computed after their deadline wait a tenth of `max_delay`, at most 350 ms; otherwise every late stable row would be sent twice. |
+| What does a missing entry mean? | Unknown; nothing delivered | Nothing delivered, once the file has been compared with the leader's catalog. The replicas that are assigned at that time are stored as unknown. That covers an empty disk and the data of an earlier release. |
+
+## What a local sync cannot replace
+
+The plan was to delete all inference. Two cases remain in which no surviving disk has the end: the loss of a replica's disk, and the eviction of a replica that has
+recorded no failure. There the frontier is incomplete until the replica emits stable output for input that was sent later, and a replacement of a failed query needs a `start`.
+So `FrontierFinality` and that refusal stay. `DeliveryRegister` and `FirstRunTracker` are gone.
+
+If the end is known, but every replica has lost the rows and fails before it has recomputed them, the replacement is now refused too (N701). It had left a gap without saying so.
+
+Trusting the file after a reboot has a price: [N830](bugs/N830-undetected-rollback-of-the-delivered-frontier.md).
+
+## Cost
+
+MEASUREMENT
+
+## Tests
+
+`DurableDeliveryTest` stalls and slows the replicas' disks. `FrontierFileTest` tears, damages, restores and rolls back the file. `FailureAfterRestartTest` has the statements.
