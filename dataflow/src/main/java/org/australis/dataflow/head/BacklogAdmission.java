@@ -16,6 +16,10 @@ final class BacklogAdmission {
     private final Clock clock;
     private final LaneMemory memory;
     private final long maxSharedBytes;
+
+    /** Replays up to this size keep advancing together, since only then do they share their fetches. */
+    private final long maxSmallStateBytes;
+
     private final long requestTimeoutNanos;
     private final Map<Lane, Request> requestsByLane = new HashMap<>();
 
@@ -23,6 +27,7 @@ final class BacklogAdmission {
         this.memory = memory;
         clock = environment.clock();
         maxSharedBytes = environment.capacities().heapBytes() * 3 / 16;
+        maxSmallStateBytes = environment.capacities().heapBytes() / 32;
         requestTimeoutNanos = environment.timeouts().sessionTimeoutNanos();
     }
 
@@ -32,7 +37,9 @@ final class BacklogAdmission {
         requestsByLane.values().removeIf(request -> now - request.timeNanos() > requestTimeoutNanos);
         recordProgress(state);
         return memory.countStableBytes() <= maxSharedBytes
-                || requestsByLane.values().stream().allMatch(request -> request.stateBytes() <= state.getStateBytes());
+                || requestsByLane.values().stream()
+                        .allMatch(
+                                request -> request.stateBytes() <= Math.max(maxSmallStateBytes, state.getStateBytes()));
     }
 
     /** Records the size of a lane's state after a step over backlog. */

@@ -1,11 +1,14 @@
 package org.australis.dataflow.head;
 
+import java.util.BitSet;
+
 /**
  * How a new lane continues its parent.
  *
  * @param start the start of its first step. It lacks all input from the parent's cursor until then.
  * @param outputFrom the start of its output
  * @param dueEnd it waits for no input before this time
+ * @param omittedStreams its first step waits for none of these
  * @param startsEmpty whether the parent's state cannot affect its output
  */
-record Fork(long start, long outputFrom, long dueEnd, boolean startsEmpty) {}
+record Fork(long start, long outputFrom, long dueEnd, BitSet omittedStreams, boolean startsEmpty) {}

@@ -54,7 +54,7 @@ final class Lane {
     /** Returns a lane that lacks {@code allStreams} from this one's cursor until the start of {@code fork}. */
     Lane createChild(int childNumber, Fork fork, BitSet allStreams, long nowNanos) {
         Lane child = new Lane(childNumber, lookback, absences.createCopy(), fork.start(), fork.outputFrom());
-        child.omittedStreams = omittedStreams;
+        child.omittedStreams = fork.omittedStreams();
         child.dueEnd = fork.dueEnd();
         child.skippedEnd = fork.start() > cursor ? fork.start() : skippedEnd;
         child.lastStepNanos = nowNanos;
@@ -121,6 +121,11 @@ final class Lane {
         otherAbsences.addSpan(other.omittedStreams, other.cursor, cursor);
         return StreamSets.isSubset(omittedStreams, other.omittedStreams)
                 && absences.isSubsetOf(otherAbsences, getLookbackStart(), cursor);
+    }
+
+    /** Records that the lane omits available input before {@code end}, because it has no time to fetch it. */
+    void recordSkippedInput(long end) {
+        skippedEnd = Math.max(skippedEnd, end);
     }
 
     void awaitStreams(BitSet streams) {

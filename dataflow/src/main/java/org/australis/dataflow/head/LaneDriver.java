@@ -1,10 +1,8 @@
 package org.australis.dataflow.head;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.australis.core.AustralisException;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Futures;
 import org.australis.core.time.TimeGrid;
@@ -343,7 +341,7 @@ final class LaneDriver implements StepExecutor.Listener {
             if (!isClosed) {
                 task.run();
             }
-        } catch (UncheckedIOException | AustralisException exception) {
+        } catch (RuntimeException exception) {
             failRun(exception);
         }
     }

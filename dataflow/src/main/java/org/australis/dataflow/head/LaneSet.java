@@ -157,8 +157,10 @@ final class LaneSet {
         if (!StreamSets.isSubset(input.findCoverage(from, from + 1).unavailable(), lane.getOmittedStreams())) {
             return null;
         }
-        LaneInput.Coverage coverage = input.findCoverage(from, liveFrontier);
-        BitSet absentStreams = StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams());
+        LaneInput.Coverage coverage = input.findCoverage(from, Math.min(liveFrontier, warmUpEnd));
+        BitSet absentStreams = isRestoringHistory(lane)
+                ? coverage.unavailable()
+                : StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams());
         long limit = coverage.to();
         boolean isLast = limit == liveFrontier
                 || !StreamSets.isSubset(input.findCoverage(limit, limit + 1).unbuffered(), absentStreams);
@@ -254,7 +256,33 @@ final class LaneSet {
                 }
             }
         }
-        return false;
+        return tryForkHistoryLane(nowNanos);
+    }
+
+    /** Returns whether {@code lane} has history that the foremost lane has skipped, and would lack for long. */
+    private boolean isRestoringHistory(Lane lane) {
+        return lookback > HORIZON && getForemostLane().hasSkippedInput() && !lane.hasSkippedInput();
+    }
+
+    /** While absent input blocks the lanes with the whole history, another one reads the backlog that is available. */
+    private boolean tryForkHistoryLane(long nowNanos) {
+        if (!isRestoringHistory(getStableLane())) {
+            return false;
+        }
+        Lane parent = lanes.reversed().stream()
+                .filter(this::isRestoringHistory)
+                .findFirst()
+                .orElseThrow();
+        long from = parent.getCursor();
+        if (parent.getState() != Lane.State.BLOCKED
+                || from < failedStepEnd
+                || parent.getFrontier()
+                        >= Math.min(overdueFrontier, getForemostLane().getFrontier())) {
+            return false;
+        }
+        BitSet unavailable = input.findCoverage(from, from + 1).unavailable();
+        return !StreamSets.isSubset(unavailable, parent.getOmittedStreams())
+                && tryAddChild(parent, new Fork(from, parent.getFrontier(), from, unavailable, false), nowNanos);
     }
 
     /** A new lane reads what is buffered. Only a trailing one fetches, and only if the overdue input itself is not buffered. */
@@ -266,6 +294,13 @@ final class LaneSet {
                 && from >= lane.getFrontier()
                 && overdueInput.listRuns(from, coverage.to()).stream()
                         .anyMatch(run -> run.streams().intersects(coverage.unbuffered()));
+        if (!needsFetch
+                && lookback > HORIZON
+                && !StreamSets.isSubset(
+                        coverage.unbuffered(),
+                        StreamSets.computeUnion(coverage.unavailable(), lane.getOmittedStreams()))) {
+            lane.recordSkippedInput(coverage.to());
+        }
         return new StepPlan(
                 from, coverage.to(), needsFetch ? coverage.unavailable() : coverage.unbuffered(), needsFetch, false);
     }
@@ -328,6 +363,7 @@ final class LaneSet {
                 Math.max(parent.getCursor(), Timestamps.subtract(outputFrom, warmUpDuration)),
                 outputFrom,
                 dueEnd,
+                parent.getOmittedStreams(),
                 Timestamps.subtract(outputFrom, lookback) > parent.getCursor());
     }
 
@@ -393,7 +429,7 @@ final class LaneSet {
         }
         Lane snapshot = lane.createChild(
                 lane.getNumber(),
-                new Fork(lane.getCursor(), lane.getCursor(), Timestamps.BEGINNING, false),
+                new Fork(lane.getCursor(), lane.getCursor(), Timestamps.BEGINNING, lane.getOmittedStreams(), false),
                 input.getStreams(),
                 nowNanos);
         if (snapshots.size() == MAX_SNAPSHOT_COUNT) {

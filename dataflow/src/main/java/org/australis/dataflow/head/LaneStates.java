@@ -146,7 +146,7 @@ final class LaneStates implements LaneSet.Listener {
         LOG.warn(
                 "Suspending tentative output of {}: the node lacks memory for a copy of its state",
                 parent.getProgram().getStage().name());
-        lanes.suspendForks(fork.dueEnd());
+        lanes.suspendForks(Math.max(fork.dueEnd(), fork.start() + 1));
         return null;
     }
 
