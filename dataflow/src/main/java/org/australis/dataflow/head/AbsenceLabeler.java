@@ -23,21 +23,28 @@ final class AbsenceLabeler {
     private record Key(StreamIndex index, List<StreamSpans.Run> absentRuns, BitSet uncommittedStreams) {}
 
     private final HeadProgram program;
+    private final List<Long> completeUntil;
     private @Nullable Key lastKey;
     private List<MissingInput> lastLabel;
     private long expiry = Timestamps.END;
 
-    AbsenceLabeler(HeadProgram program) {
-        this(program, List.of());
+    /** The lane's initial state lacks no row of a port before that port's entry of {@code completeUntil}. */
+    AbsenceLabeler(HeadProgram program, List<Long> completeUntil) {
+        this(program, completeUntil, List.of());
     }
 
-    private AbsenceLabeler(HeadProgram program, List<MissingInput> lastLabel) {
+    private AbsenceLabeler(HeadProgram program, List<Long> completeUntil, List<MissingInput> lastLabel) {
+        this.completeUntil = completeUntil;
         this.program = program;
         this.lastLabel = lastLabel;
     }
 
+    AbsenceLabeler createWithoutLabel() {
+        return new AbsenceLabeler(program, completeUntil);
+    }
+
     AbsenceLabeler createFork() {
-        return new AbsenceLabeler(program, lastLabel);
+        return new AbsenceLabeler(program, completeUntil, lastLabel);
     }
 
     /** Returns the time from which the last label names a site that no longer affects the output. */
@@ -93,6 +100,7 @@ final class AbsenceLabeler {
                 times.add(run.from(), run.to());
             }
         }
+        times.remove(Timestamps.BEGINNING, completeUntil.get(site.port()));
         List<Span> spans = times.toList();
         if (spans.isEmpty()) {
             return null;

@@ -235,13 +235,13 @@ final class Head implements StageRun, LaneMemory.Holder {
         output.onFailure(error);
     }
 
-    /** Returns whether no output is produced although input arrives: a step outlasts the deadline, or a tentative one has failed. */
+    /** Returns whether no output is produced although input arrives: one step outlasts {@code max_delay}, or a tentative one has failed. */
     private boolean isOutputSuspended() {
         return lanes.isOutputSuspended()
                 || driver.getExecutor()
                                 .getRunningNanos(
                                         states.getState(lanes.getForemostLane()).getProgram())
-                        > union.getTimeline().getDeadlineNanos();
+                        > query.getEntry().maxDelayNanos();
     }
 
     /** Returns whether the stable lane lacks evidence that its output is current. */
@@ -270,10 +270,14 @@ final class Head implements StageRun, LaneMemory.Holder {
     }
 
     private static HeadProgram compileScans(DeployedQuery query, FragmentProgram stage) {
+        QueryPlan plan = query.getEntry().plan();
         return new HeadProgram(
                 stage,
                 query.getStage(0).inputs().stream()
                         .map(scan -> query.compile(scan, stage.identity()))
+                        .toList(),
+                query.getStage(0).inputs().stream()
+                        .map(scan -> OutputGrid.findScanGrid(plan, plan.scans().get(scan.index())))
                         .toList());
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -97,8 +98,11 @@ final class LaneOperators {
         this(
                 program,
                 new Node(program.getStage(), stagePipeline, stageCursor),
-                program.getScans().stream()
-                        .map(scan -> new Node(scan, null, Math.max(minStart, scan.findWarmUpStart(stageCursor))))
+                IntStream.range(0, program.getScans().size())
+                        .mapToObj(port -> new Node(
+                                program.getScans().get(port),
+                                null,
+                                Math.max(minStart, program.findScanStart(port, stageCursor))))
                         .toList());
     }
 
@@ -146,6 +150,10 @@ final class LaneOperators {
     /** Returns the time from which the scan of {@code port} needs rows. */
     long getScanCursor(int port) {
         return scans.get(port).cursor;
+    }
+
+    List<Long> listScanCursors() {
+        return scans.stream().map(scan -> scan.cursor).toList();
     }
 
     /** Returns the earliest cursor. */

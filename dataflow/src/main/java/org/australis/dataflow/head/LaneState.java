@@ -28,7 +28,7 @@ final class LaneState implements StableState {
         this(
                 lane,
                 operators,
-                new AbsenceLabeler(operators.getProgram()),
+                new AbsenceLabeler(operators.getProgram(), operators.listScanCursors()),
                 new ProvenanceLog(operators.getProgram().getMaxLookback()),
                 errorCount);
     }
@@ -42,6 +42,12 @@ final class LaneState implements StableState {
         this.errorCount = errorCount;
         program = operators.getProgram();
         measureOperators();
+    }
+
+    /** Returns a child of the stable lane, which inherits neither a label nor uncommitted input. */
+    LaneState createFirstChild(Lane child, LaneOperators childOperators) {
+        return new LaneState(
+                child, childOperators, labeler.createWithoutLabel(), new ProvenanceLog(program.getMaxLookback()), 0);
     }
 
     LaneState createChild(Lane child, LaneOperators childOperators) {

@@ -108,7 +108,7 @@ final class LaneStates implements LaneSet.Listener {
             statesByLane.put(
                     child,
                     parent.equals(lanes.getStableLane())
-                            ? new LaneState(child, operators, 0)
+                            ? parentState.createFirstChild(child, operators)
                             : parentState.createChild(child, operators));
         }
         return operators != null;

@@ -106,7 +106,8 @@ final class HeadFixture implements StageOutput {
         MissingInput identity = query.describeFragment(MissingInput.Cause.BACKLOG, 0, 0);
         HeadProgram program = new HeadProgram(
                 query.compile(new QueryPlan.StageInput(false, 0), identity),
-                List.of(query.compile(new QueryPlan.StageInput(true, 0), identity)));
+                List.of(query.compile(new QueryPlan.StageInput(true, 0), identity)),
+                List.of(new TimeGrid(SECOND, 0)));
         HeadContext context =
                 new HeadContext(environment, resources, (_, _, listener) -> new InMemoryScanReader(2, listener));
 

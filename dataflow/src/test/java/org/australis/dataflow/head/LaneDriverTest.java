@@ -74,6 +74,16 @@ class LaneDriverTest {
     }
 
     @Test
+    void labelOmitsInputThatTheCheckpointIncludes() {
+        HeadFixture restarted = new HeadFixture(SECOND);
+
+        restarted.sendLiveRows(4 * SECOND, 0);
+
+        // The scan's next result time is 2 s - 1 ns, and the fixture's plan states a lookback of 1 s.
+        assertThat(restarted.getNewestLabel()).extracting(MissingInput::since).containsExactly(SECOND - 1);
+    }
+
+    @Test
     void siteThatReturnsAfterALongOutageIsReadBeforeItsBacklog() {
         head.sendLiveRows(30 * SECOND, 0);
         head.sendLiveRows(35 * SECOND, 0, 1);

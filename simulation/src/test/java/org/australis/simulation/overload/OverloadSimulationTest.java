@@ -67,7 +67,6 @@ class OverloadSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N461", withExceptions = AssertionError.class)
     void queryOnSlowCoresIsNotStalled() {
         assertCheckPasses(9, 70, Trigger.SLOW_CPU, Severity.WRONG_STATUS);
     }
@@ -79,7 +78,6 @@ class OverloadSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K19", withExceptions = AssertionError.class)
     void coldStartEndsWithinItsBound() {
         assertCheckPasses(
                 7, 70, Trigger.COLD_START, Budget.RECOVERY_TIME, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
