@@ -28,6 +28,7 @@ import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.head.HeadHost;
 import org.australis.dataflow.input.InputService;
+import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.input.member.InputServer;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.lane.StepResources;
@@ -140,6 +141,10 @@ public final class FragmentHost {
     public List<ScanErrors> listScanErrors() {
         return Stream.concat(scans.listErrors().stream(), heads.listScanErrors().stream())
                 .toList();
+    }
+
+    public InputStatistics getInputStatistics() {
+        return input.getStatistics();
     }
 
     public WorkMeter getWorkMeter() {

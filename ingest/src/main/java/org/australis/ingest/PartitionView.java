@@ -114,8 +114,12 @@ public interface PartitionView {
      */
     List<StreamRows> readStreams(StreamSpan span);
 
-    /** Like {@link #readStreams} for a committed span, without caches and without waiting for the disk. Any thread may call the supplier. */
-    CompletableFuture<Supplier<List<StreamRows>>> readCommittedStreams(StreamSpan span);
+    /**
+     * Like {@link #readStreams}, without caches and without waiting for the log's disk. Any thread may call the supplier.
+     *
+     * @param isCommitted whether all of {@code span} is committed
+     */
+    CompletableFuture<Supplier<List<StreamRows>>> readStreamsAsynchronously(StreamSpan span, boolean isCommitted);
 
     /** Returns the streams whose creation is committed, in log order. */
     List<? extends StreamView> getStreams();

@@ -19,6 +19,7 @@ import org.australis.catalog.security.TokenService;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.storage.FileFormats;
 import org.australis.dataflow.FragmentHost;
+import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.lane.WorkMeter;
 import org.australis.dataflow.scan.ScanErrors;
 import org.australis.ingest.IngestService;
@@ -136,6 +137,10 @@ public final class ClusterNode {
 
     public IngestService getIngestService() {
         return ingest;
+    }
+
+    public InputStatistics getInputStatistics() {
+        return fragments.getInputStatistics();
     }
 
     public LinkStatistics getLinkStatistics() {

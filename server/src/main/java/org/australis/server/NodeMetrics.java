@@ -27,6 +27,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.lane.WorkMeter;
 import org.australis.dataflow.scan.ScanErrors;
 import org.australis.node.ClusterNode;
@@ -136,6 +137,7 @@ final class NodeMetrics {
     /** Runs on the event loop. */
     private List<MetricSnapshot> collectQueueMetrics() {
         LinkStatistics links = node.getLinkStatistics();
+        InputStatistics input = node.getInputStatistics();
         return List.of(
                 createEnumGauge(
                         "australis_event_loop_queue_length",
@@ -151,7 +153,13 @@ final class NodeMetrics {
                         trafficClass -> links.unacknowledgedBytes().getOrDefault(trafficClass, 0L)),
                 createGauge("australis_relayed_links", "Links that pass through a relay.", links.relayedLinkCount()),
                 createCounter("australis_wan_sent_bytes", "Frames sent to nodes of other regions.", (double)
-                        links.wanSentBytes()));
+                        links.wanSentBytes()),
+                createCounter("australis_input_pushed_bytes", "Selected rows that ingest members have pushed.", (double)
+                        input.pushedBytes()),
+                createCounter("australis_input_fetched_bytes", "Selected rows that were fetched.", (double)
+                        input.fetchedBytes()),
+                createGauge("australis_input_buffered_bytes", "Selected rows in memory.", input.bufferedBytes()),
+                createGauge("australis_input_spilled_bytes", "Selected rows on disk.", input.spilledBytes()));
     }
 
     private static <T extends Enum<T>> MetricSnapshot createEnumGauge(

@@ -52,6 +52,7 @@ class StalledDiskTest {
     @Test
     void congestedDiskGetsNoSpooledInputAndDelaysNoRow() {
         Simulation simulation = startSimulation(Timestamps.END);
+        simulation.createQuery(Scenarios.PIPELINE);
         listDisks(simulation).forEach(SimulatedDisk::hangSyncs);
         simulation.runFor(5 * SECOND);
         long spooledBytes = countSpooledBytes(simulation);

@@ -8,13 +8,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a block in {@code [from, to)}. Any thread may use it.
  *
+ * @param rows all rows of the block, with their payload
  * @param streams the only streams whose rows count, or null for all
  */
 record BlockPart(
-        RowBlock block, long from, long to, @Nullable BitSet streams) {
+        RowBlock block,
+        EncodedRows rows,
+        long from,
+        long to,
+        @Nullable BitSet streams) {
     /** Assumes evenly spaced rows. The result is at least 1. */
     long estimateRowCount() {
-        EncodedRows rows = block.getRows();
+
         return isWholeSpan()
                 ? rows.rowCount()
                 : Math.clamp(
@@ -26,7 +31,7 @@ record BlockPart(
     }
 
     boolean isWholeSpan() {
-        return from <= block.getRows().firstRowTime() && to >= block.getRows().rowsEnd();
+        return from <= rows.firstRowTime() && to >= rows.rowsEnd();
     }
 
     /** Returns this part of the block's decoded rows. */

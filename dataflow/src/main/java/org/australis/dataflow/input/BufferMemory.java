@@ -1,13 +1,22 @@
 package org.australis.dataflow.input;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
+import org.australis.dataflow.input.wire.EncodedRows;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the encoded rows in all of a node's buffers by a quarter of the heap. Backlog and recent rows are evicted separately,
- * oldest first and from whichever has more, so that a replay cannot displace the rows that live lanes have yet to read.
+ * Bounds the encoded rows in all of a node's buffers by an eighth of the heap. Beyond that, the oldest recent rows move to
+ * {@link SpillFiles}, and the oldest backlog is evicted. Recent rows keep a quarter of the memory, so that a replay cannot displace
+ * the rows that live lanes have yet to read.
  */
 final class BufferMemory {
     /** A lane that is further behind fetches its rows. */
@@ -15,6 +24,13 @@ final class BufferMemory {
 
     /** A fetch delays the other reads of its partition. */
     private static final long MAX_FETCH_BYTES = 8 << 20;
+
+    /** How a block has reached the node. */
+    enum Source {
+        PUSH,
+        RECENT_FETCH,
+        BACKLOG_FETCH
+    }
 
     /** The holder of a block. */
     interface Owner {
@@ -26,73 +42,146 @@ final class BufferMemory {
 
     private record Allocation(Owner owner, long creationNanos) {}
 
+    /** Blocks whose payloads are in memory, oldest first. */
     private static final class Pool {
-        private final Map<RowBlock, Allocation> allocations = new LinkedHashMap<>();
+        private final Set<RowBlock> blocks = new LinkedHashSet<>();
         private long byteCount;
 
-        void releaseBlock(RowBlock block) {
-            byteCount -= allocations.remove(block) == null ? 0 : block.getRows().estimateBufferedBytes();
+        void addBlock(RowBlock block) {
+            blocks.add(block);
+            byteCount += block.getRows().estimateBufferedBytes();
         }
 
-        /** Evicts the oldest block that no read awaits, unless it was added after {@code maxCreationNanos}. */
-        boolean tryEvictBlock(long maxCreationNanos) {
-            for (Map.Entry<RowBlock, Allocation> entry : allocations.entrySet()) {
-                if (entry.getValue().creationNanos() > maxCreationNanos) {
-                    break;
-                }
-                if (!entry.getValue().owner().isAwaited(entry.getKey())) {
-                    entry.getValue().owner().evictBlock(entry.getKey());
-                    releaseBlock(entry.getKey());
-                    return true;
-                }
-            }
-            return false;
+        void removeBlock(RowBlock block) {
+            byteCount -= blocks.remove(block) ? block.getRows().estimateBufferedBytes() : 0;
         }
     }
+
+    private final Map<RowBlock, Allocation> allocations = new LinkedHashMap<>();
+    private final Map<RowBlock, SpillFiles.Location> locations = new HashMap<>();
 
     private final Pool recentPool = new Pool();
     private final Pool backlogPool = new Pool();
     private final Clock clock;
+    private final SpillFiles spillFiles;
     private final long maxBytes;
+    private long pushedBytes;
+    private long fetchedBytes;
 
-    BufferMemory(Clock clock, long heapBytes) {
-        this.clock = clock;
-        maxBytes = heapBytes / 4;
+    BufferMemory(Environment environment) {
+        clock = environment.clock();
+        maxBytes = environment.capacities().heapBytes() / 8;
+        spillFiles =
+                new SpillFiles(environment.storage(), environment.capacities().heapBytes());
     }
 
-    long getByteCount() {
-        return recentPool.byteCount + backlogPool.byteCount;
+    InputStatistics getStatistics() {
+        return new InputStatistics(pushedBytes, fetchedBytes, countBytes(), spillFiles.getByteCount());
     }
 
-    /** Returns a size such that the backlog's half holds three fetches from each of {@code partitionCount} partitions. */
+    /** Returns a size such that the backlog's share holds three fetches from each of {@code partitionCount} partitions. */
     long computeFetchBytes(int partitionCount) {
-        return Math.min(MAX_FETCH_BYTES, maxBytes / 2 / (3L * partitionCount));
+        return Math.min(MAX_FETCH_BYTES, maxBytes / 4 / partitionCount);
     }
 
-    /** Accounts for a new block, which may evict older ones. */
-    void addBlock(RowBlock block, Owner owner, boolean isBacklog) {
-        long blockBytes = block.getRows().estimateBufferedBytes();
-        boolean canEvict = true;
-        while (canEvict && getByteCount() + blockBytes > maxBytes) {
-            canEvict = (backlogPool.byteCount > recentPool.byteCount ? backlogPool : recentPool)
-                    .tryEvictBlock(Long.MAX_VALUE);
+    /** Accounts for a new block, which may displace older ones. */
+    void addBlock(RowBlock block, Owner owner, Source source) {
+        int payloadBytes = block.getRows().payload().getSize();
+        if (source == Source.PUSH) {
+            pushedBytes += payloadBytes;
+        } else {
+            fetchedBytes += payloadBytes;
         }
-        Pool pool = isBacklog ? backlogPool : recentPool;
-        pool.allocations.put(block, new Allocation(owner, clock.monotonicNanos()));
-        pool.byteCount += blockBytes;
+        reserveBytes(block.getRows().estimateBufferedBytes());
+        allocations.put(block, new Allocation(owner, clock.monotonicNanos()));
+        (source == Source.BACKLOG_FETCH ? backlogPool : recentPool).addBlock(block);
+    }
+
+    /** Returns the rows of a block with their payload. If that cannot be read back, it evicts the block and returns null. */
+    @Nullable
+    EncodedRows loadRows(RowBlock block) {
+        if (!block.isSpilled()) {
+            return block.getRows();
+        }
+        SpillFiles.Location location = Objects.requireNonNull(locations.get(block));
+        ChunkedBytes payload = spillFiles.tryReadPayload(location);
+        if (payload == null) {
+            evictBlock(block);
+            return null;
+        }
+        block.setPayload(payload);
+        reserveBytes(block.getRows().estimateBufferedBytes());
+        recentPool.addBlock(block);
+        return block.getRows();
     }
 
     /** Accounts for a block that its owner has removed. */
     void releaseBlock(RowBlock block) {
-        recentPool.releaseBlock(block);
-        backlogPool.releaseBlock(block);
+        allocations.remove(block);
+        recentPool.removeBlock(block);
+        backlogPool.removeBlock(block);
+        SpillFiles.Location location = locations.remove(block);
+        if (location != null) {
+            spillFiles.releasePayload(location);
+        }
     }
 
     void evictExpiredBlocks() {
         long maxCreationNanos = clock.monotonicNanos() - MAX_AGE_NANOS;
-        boolean hasEvicted = true;
-        while (hasEvicted) {
-            hasEvicted = recentPool.tryEvictBlock(maxCreationNanos) || backlogPool.tryEvictBlock(maxCreationNanos);
+        allocations.entrySet().stream()
+                .takeWhile(entry -> entry.getValue().creationNanos() <= maxCreationNanos)
+                .map(Map.Entry::getKey)
+                .filter(this::isEvictable)
+                .toList()
+                .forEach(this::evictBlock);
+    }
+
+    private long countBytes() {
+        return recentPool.byteCount + backlogPool.byteCount + countIndexBytes();
+    }
+
+    /** Returns the heap size of the spilled blocks without their payloads. */
+    private long countIndexBytes() {
+        return locations.size() * EncodedRows.EMPTY.estimateBufferedBytes();
+    }
+
+    private void reserveBytes(long byteCount) {
+        while (countBytes() + byteCount > maxBytes) {
+            boolean takesBacklog = recentPool.byteCount <= maxBytes / 4 && backlogPool.byteCount > 0;
+            RowBlock block = (takesBacklog ? backlogPool : recentPool)
+                    .blocks.stream().filter(this::isEvictable).findFirst().orElse(null);
+            if (block == null) {
+                return;
+            }
+            if (takesBacklog || !trySpillBlock(block)) {
+                evictBlock(block);
+            }
         }
+    }
+
+    private boolean trySpillBlock(RowBlock block) {
+        if (countIndexBytes() < maxBytes / 4) {
+            locations.computeIfAbsent(
+                    block, _ -> spillFiles.tryWritePayload(block.getRows().payload()));
+        }
+        if (!locations.containsKey(block)) {
+            return false;
+        }
+        recentPool.removeBlock(block);
+        block.setPayload(ChunkedBytes.EMPTY);
+        return true;
+    }
+
+    private boolean isEvictable(RowBlock block) {
+        return !getOwner(block).isAwaited(block);
+    }
+
+    private void evictBlock(RowBlock block) {
+        getOwner(block).evictBlock(block);
+        releaseBlock(block);
+    }
+
+    private Owner getOwner(RowBlock block) {
+        return Objects.requireNonNull(allocations.get(block)).owner();
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.io.Clock;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.ingest.state.StreamSpan;
@@ -15,12 +16,15 @@ final class FetchPlanner {
     /** One fetch has the streams of at most this many consecutive gaps. */
     private static final int MAX_JOINED_GAP_COUNT = 32;
 
+    private record WaitingRead(PartitionRead read, long startNanos) {}
+
+    private final Clock clock;
     private final PartitionId partition;
     private final InputBuffer buffer;
     private final MemberLinks links;
     private final Fetcher recentFetcher;
     private final Fetcher backlogFetcher;
-    private final List<PartitionRead> waitingReads = new ArrayList<>();
+    private final List<WaitingRead> waitingReads = new ArrayList<>();
     private @Nullable PartitionRead readAhead;
 
     FetchPlanner(
@@ -30,6 +34,7 @@ final class FetchPlanner {
             InputBuffer buffer,
             MemberLinks links,
             Fetcher.Listener listener) {
+        clock = endpoint.environment().clock();
         this.partition = partition;
         this.buffer = buffer;
         this.links = links;
@@ -42,7 +47,7 @@ final class FetchPlanner {
     }
 
     void addWaitingRead(PartitionRead read) {
-        waitingReads.add(read);
+        waitingReads.add(new WaitingRead(read, clock.monotonicNanos()));
     }
 
     void setReadAhead(PartitionRead read) {
@@ -52,17 +57,22 @@ final class FetchPlanner {
     /** Returns the unfinished reads that start in {@code [from, to)}. */
     List<PartitionRead> listWaitingReads(long from, long to) {
         return waitingReads.stream()
+                .map(WaitingRead::read)
                 .filter(read -> !read.result().isDone()
                         && read.span().from() >= from
                         && read.span().from() < to)
                 .toList();
     }
 
-    void startFetches(SelectionVersion version, long maxBytes) {
-        waitingReads.removeIf(read -> read.result().isDone());
-        for (PartitionRead read : waitingReads) {
+    void startFetches(InputDemand demand, long maxBytes) {
+        SelectionVersion version = demand.version();
+        waitingReads.removeIf(waiting -> waiting.read().result().isDone());
+        for (WaitingRead waiting : waitingReads) {
+            PartitionRead read = waiting.read();
             StreamSpan span = read.span();
             if (getFetcher(read).isIdle()
+                    && !(clock.monotonicNanos() - waiting.startNanos() < demand.getSkewNanos()
+                            && isAheadOfMainMember(read))
                     && !buffer.findGap(new StreamSpan(span.streams(), span.from(), span.from() + 1), read.filter())
                             .streams()
                             .isEmpty()) {
@@ -78,6 +88,22 @@ final class FetchPlanner {
             }
             readAhead = null;
         }
+    }
+
+    /** Returns whether the main member has yet to push or commit the start of a read, which would make a fetch unnecessary. */
+    private boolean isAheadOfMainMember(PartitionRead read) {
+        MemberLink main = links.findResponsiveMain();
+        return main != null
+                && !read.isBacklog()
+                && !BitSets.isSubset(
+                        read.span().streams(),
+                        findHeldStreams(main, read, read.span().from()));
+    }
+
+    private static BitSet findHeldStreams(MemberLink link, PartitionRead read, long time) {
+        return link.getSession()
+                .findStreams(group ->
+                        read.filter().isCommittedOnly() ? group.committedFrontier() > time : group.holdsTime(time));
     }
 
     private long countBufferedBytes(PartitionRead read, long to) {
@@ -101,8 +127,7 @@ final class FetchPlanner {
         boolean isCommittedOnly = read.filter().isCommittedOnly();
         List<InputBuffer.Gap> gaps = listConsecutiveGaps(read, from);
         for (MemberLink link : fetcher.orderLinks(links.listResponsiveLinks())) {
-            BitSet heldStreams = link.getSession()
-                    .findStreams(group -> isCommittedOnly ? group.committedFrontier() > from : group.holdsTime(from));
+            BitSet heldStreams = findHeldStreams(link, read, from);
             if (heldStreams.intersects(gaps.getFirst().streams())) {
                 heldStreams.and(gaps.stream().map(InputBuffer.Gap::streams).reduce(new BitSet(), BitSets::uniteSets));
                 StreamSpan span = new StreamSpan(

@@ -79,6 +79,7 @@ final class Fetcher implements SessionHandler {
         }
         fetch = new RunningFetch(request, version);
         cursor = request.span().from();
+
         timeout.recordActivity();
     }
 

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.state.StreamSpan;
 
@@ -85,20 +86,26 @@ final class InputBuffer {
         return new Gap(gaps.findStreams(span.from()), gaps.findChange(span.from(), span.to()));
     }
 
-    /** Returns the blocks that overlap {@code span}, in ascending order of their start. */
     List<RowBlock> listBlocks(StreamSpan span, BlockFilter filter) {
         List<RowBlock> result = new ArrayList<>();
+        visitBlocks(span, filter, result::add);
+        return result;
+    }
+
+    /** Visits the blocks that overlap {@code span} by their start. Returns the start of the first that {@code visitor} rejects, or the span's end. */
+    long visitBlocks(StreamSpan span, BlockFilter filter, Predicate<RowBlock> visitor) {
         for (int index = findFirstIndex(span.from());
                 index < blocks.size() && blocks.get(index).getSpan().from() < span.to();
                 index++) {
             RowBlock block = blocks.get(index);
             if (block.getSpan().to() > span.from()
                     && block.getSpan().streams().intersects(span.streams())
-                    && filter.acceptsBlock(block)) {
-                result.add(block);
+                    && filter.acceptsBlock(block)
+                    && !visitor.test(block)) {
+                return block.getSpan().from();
             }
         }
-        return result;
+        return span.to();
     }
 
     /** Passes on disjoint parts of blocks that cover what is buffered of {@code span}. It prefers vouched rows. */

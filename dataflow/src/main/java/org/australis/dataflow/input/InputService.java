@@ -29,8 +29,7 @@ public final class InputService implements InputProvider {
     InputService(Endpoint endpoint, MemberDirectory directory) {
         this.endpoint = endpoint;
         this.directory = directory;
-        memory = new BufferMemory(
-                endpoint.environment().clock(), endpoint.capacities().heapBytes());
+        memory = new BufferMemory(endpoint.environment());
         decoder = new RowDecoder(endpoint.capacities().heapBytes());
     }
 
@@ -53,7 +52,7 @@ public final class InputService implements InputProvider {
         }
         return tables.computeIfAbsent(
                         new TableKey(scope.table().definition().name(), scope.isUrgent()),
-                        _ -> new TableInput(endpoint, directory, memory, decoder, scope))
+                        _ -> new TableInput(endpoint, directory, new InputResources(memory, decoder), scope))
                 .openReader(scope, listener);
     }
 
@@ -67,9 +66,8 @@ public final class InputService implements InputProvider {
         });
     }
 
-    /** Returns the size of the encoded rows in all buffers. */
-    long getBufferedBytes() {
-        return memory.getByteCount();
+    public InputStatistics getStatistics() {
+        return memory.getStatistics();
     }
 
     private void poll() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputMessage;
@@ -76,10 +77,15 @@ final class InputSession {
 
     /** Returns the smallest committed frontier of {@code streams}, or {@code BEGINNING} if the member's log lacks one of them. */
     long findCommittedFrontier(BitSet streams) {
+        return findFrontier(streams, StreamGroup::committedFrontier);
+    }
+
+    /** Like {@link #findCommittedFrontier}, for any frontier of a group. */
+    long findFrontier(BitSet streams, ToLongFunction<StreamGroup> frontierGetter) {
         long frontier = BitSets.isSubset(streams, reportedStreams) ? Timestamps.END : Timestamps.BEGINNING;
         for (StreamGroup group : groups) {
-            if (group.committedFrontier() < frontier && group.streams().intersects(streams)) {
-                frontier = group.committedFrontier();
+            if (frontierGetter.applyAsLong(group) < frontier && group.streams().intersects(streams)) {
+                frontier = frontierGetter.applyAsLong(group);
             }
         }
         return frontier;
@@ -110,6 +116,10 @@ final class InputSession {
             }
         }
         return streams;
+    }
+
+    BitSet findUnresponsiveStreams() {
+        return findStreams(group -> group.activity() == StreamGroup.Activity.UNRESPONSIVE);
     }
 
     /** Returns those streams of {@code span} of which the member lacks some part. */

@@ -1,24 +1,26 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.BitSets;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.state.StreamSpan;
 
 /** The recent spans of a partition that start a deadline, each stream and instant once, whichever member reported it first. */
 final class LiveSpans {
-    /** {@code originNanos} is on the local monotonic clock. */
-    record Entry(StreamSpan span, long originNanos) {}
+    /** Both times are on the local monotonic clock. */
+    record Entry(StreamSpan span, long originNanos, long reportNanos) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final StreamSpanSet reportedSpans = new StreamSpanSet();
 
     /** Returns the parts of {@code span} that are new. */
-    List<StreamSpan> addSpan(StreamSpan span, long originNanos) {
+    List<StreamSpan> addSpan(StreamSpan span, long originNanos, long nowNanos) {
         List<StreamSpan> parts = reportedSpans.addSpan(span);
-        parts.forEach(part -> entries.add(new Entry(part, originNanos)));
+        parts.forEach(part -> entries.add(new Entry(part, originNanos, nowNanos)));
         return parts;
     }
 
@@ -34,9 +36,31 @@ final class LiveSpans {
         return List.copyOf(entries);
     }
 
-    Stream<StreamSpan> streamSpansSentBy(long originNanos) {
-        return entries.stream()
-                .filter(entry -> entry.originNanos() <= originNanos)
-                .map(Entry::span);
+    /** Returns the largest boundary that was sent by {@code originNanos}, or {@code BEGINNING}. */
+    long findLastSentBy(long originNanos) {
+        long boundary = Timestamps.BEGINNING;
+        for (Entry entry : entries) {
+            boundary = entry.originNanos() <= originNanos
+                    ? Math.max(boundary, entry.span().to())
+                    : boundary;
+        }
+        return boundary;
+    }
+
+    /**
+     * Returns the streams of which the member of {@code session} lacks a span that was sent by {@code originNanos} and reported by
+     * {@code reportNanos}. Any span counts if its source does not reach that member.
+     */
+    BitSet findLackingStreams(InputSession session, long originNanos, long reportNanos) {
+        BitSet unresponsiveStreams = session.findUnresponsiveStreams();
+        BitSet result = new BitSet();
+        for (Entry entry : entries) {
+            if (entry.originNanos() <= originNanos && entry.reportNanos() <= reportNanos) {
+                result.or(session.findLackingStreams(entry.span()));
+            } else if (entry.span().streams().intersects(unresponsiveStreams)) {
+                result.or(BitSets.intersectSets(session.findLackingStreams(entry.span()), unresponsiveStreams));
+            }
+        }
+        return result;
     }
 }

@@ -14,12 +14,13 @@ import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.input.wire.StreamGroup;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which members of a partition a node subscribes to, and which of them send rows.
  *
  * <p>The <i>main</i> member sends all rows. While it is silent or some stream is overdue there, the other members and the standbys
- * report their progress too. They send the rows of only those streams that the main member lacks, so an overload or a dead source
+ * report their progress too. One of them sends the rows of each stream that the main member lacks, so an overload or a dead source
  * does not multiply the traffic.
  */
 final class MemberLinks {
@@ -31,12 +32,16 @@ final class MemberLinks {
     /** Links with an earlier selection. They stay until one with the current selection answers. */
     private final List<MemberLink> outdatedLinks = new ArrayList<>();
 
+    private final Substitutes substitutes;
     private TableStreams table;
     private InputDemand demand;
     private List<String> candidates = List.of();
     private String mainNode = "";
-    private BitSet lackingStreams = new BitSet();
-    private long lackExpiryNanos = Long.MIN_VALUE;
+    private long mainResponseNanos;
+
+    /** A new main member need not send the rows before this time: they are vouched, or received and not about to commit. */
+    private long receivedFrontier = Timestamps.BEGINNING;
+
     private long searchExpiryNanos = Long.MIN_VALUE;
 
     MemberLinks(
@@ -50,6 +55,8 @@ final class MemberLinks {
         this.table = table;
         this.demand = demand;
         this.listener = listener;
+        substitutes = new Substitutes(endpoint.timeouts().sessionTimeoutNanos());
+        mainResponseNanos = endpoint.monotonicNanos();
     }
 
     /** Returns the members and standbys, in order of preference. */
@@ -62,6 +69,7 @@ final class MemberLinks {
     }
 
     void setDemand(InputDemand newDemand) {
+        receivedFrontier = newDemand.version().equals(demand.version()) ? receivedFrontier : Timestamps.BEGINNING;
         demand = newDemand;
     }
 
@@ -82,6 +90,12 @@ final class MemberLinks {
         List<MemberLink> links = listLinks();
         links.removeIf(link -> !isResponsive(link));
         return links;
+    }
+
+    @Nullable
+    MemberLink findResponsiveMain() {
+        MemberLink main = linksByNode.get(mainNode);
+        return main != null && isResponsive(main) ? main : null;
     }
 
     /** Returns whether {@code node} answers, or has not had the time to. */
@@ -108,29 +122,38 @@ final class MemberLinks {
     void updateLinks(BitSet streams, long from, long dueFrontier, LiveSpans liveSpans) {
         long now = endpoint.monotonicNanos();
         retireOutdatedLinks();
-        Function<MemberLink, BitSet> lackFinder = link -> findLackingStreams(link.getSession(), streams, liveSpans);
+        Function<MemberLink, BitSet> lackFinder = link -> BitSets.intersectSets(
+                streams,
+                liveSpans.findLackingStreams(
+                        link.getSession(), now - demand.overdueNanos(), now - demand.getSkewNanos()));
         selectMainNode(lackFinder);
         MemberLink main = linksByNode.get(mainNode);
-        boolean isMainSilent = main != null && !isResponsive(main) && !main.isConnecting(now, demand.overdueNanos());
         if (main != null && isResponsive(main)) {
-            updateLackingStreams(lackFinder.apply(main));
-            if (!lackingStreams.isEmpty()
-                    || main.getSession().findCommittedFrontier(streams)
-                            < Math.max(dueFrontier, Timestamps.BEGINNING + 1)) {
-                startSearch();
-            }
+            checkMainSession(main.getSession(), streams, dueFrontier);
+            substitutes.updateAssignments(
+                    linksByNode.size() > 1 ? lackFinder.apply(main) : new BitSet(),
+                    listResponsiveLinks(),
+                    lackFinder,
+                    now);
         }
-        if (isMainSilent || demand.isUrgent()) {
+        boolean isMainSilent = main != null && !isResponsive(main) && !main.isConnecting(now, demand.overdueNanos());
+        if (isMainSilent || demand.isUrgent() || !substitutes.isEmpty()) {
             startSearch();
         }
+        // After a longer silence, all members return together, and would all send their recent rows.
+        boolean isFailingOver = isMainSilent
+                && now - mainResponseNanos
+                        < Math.min(demand.deadlineNanos(), endpoint.timeouts().sessionTimeoutNanos());
         List<String> nodes =
                 now < searchExpiryNanos ? candidates : candidates.subList(0, candidates.indexOf(mainNode) + 1);
         closeLinks(linksByNode.values(), link -> !nodes.contains(link.getNodeName()));
         for (String node : nodes) {
-            boolean sendsAllRows = isMainSilent || demand.isUrgent() || node.equals(mainNode);
-            linksByNode
-                    .computeIfAbsent(node, this::openLink)
-                    .setPushedStreams(sendsAllRows ? null : lackingStreams, from);
+            MemberLink link = linksByNode.computeIfAbsent(node, this::openLink);
+            if (isFailingOver || demand.isUrgent() || node.equals(mainNode)) {
+                link.setPushedStreams(null, Math.max(from, receivedFrontier));
+            } else {
+                link.setPushedStreams(substitutes.getStreams(node), from);
+            }
         }
     }
 
@@ -164,47 +187,34 @@ final class MemberLinks {
         closeLinks(outdatedLinks, link -> !isResponsive(link));
     }
 
-    /** Takes the first responsive candidate that lacks nothing that the present main member has. */
+    /** Replaces a main member that is silent. Once all is well, it returns to a preferred member that lacks nothing. */
     private void selectMainNode(Function<MemberLink, BitSet> lackFinder) {
         if (!candidates.contains(mainNode)) {
             mainNode = candidates.isEmpty() ? "" : candidates.getFirst();
         }
-        MemberLink main = linksByNode.get(mainNode);
+        boolean needsMain = findResponsiveMain() == null;
         for (String node : candidates) {
             MemberLink link = linksByNode.get(node);
             if (link != null
                     && isResponsive(link)
-                    && (main == null
-                            || link.equals(main)
-                            || !isResponsive(main)
-                            || BitSets.isSubset(lackFinder.apply(link), lackFinder.apply(main)))) {
+                    && (needsMain
+                            || node.equals(mainNode)
+                            || (endpoint.monotonicNanos() >= searchExpiryNanos
+                                    && lackFinder.apply(link).isEmpty()))) {
                 mainNode = node;
                 return;
             }
         }
     }
 
-    /** Returns the streams whose source does not reach a member, or of which another member has reported an overdue span that it lacks. */
-    private BitSet findLackingStreams(InputSession session, BitSet streams, LiveSpans liveSpans) {
-        BitSet result = session.findStreams(group -> group.activity() == StreamGroup.Activity.UNRESPONSIVE);
-        if (linksByNode.size() > 1) {
-            long committedFrontier = session.findCommittedFrontier(streams);
-            liveSpans
-                    .streamSpansSentBy(endpoint.monotonicNanos() - demand.overdueNanos())
-                    .filter(span -> span.to() > committedFrontier)
-                    .forEach(span -> result.or(session.findLackingStreams(span)));
-        }
-        result.and(streams);
-        return result;
-    }
-
-    private void updateLackingStreams(BitSet streams) {
-        if (!streams.isEmpty()) {
-            lackingStreams = BitSets.uniteSets(lackingStreams, streams);
-        }
-        if (streams.equals(lackingStreams) || endpoint.monotonicNanos() >= lackExpiryNanos) {
-            lackingStreams = streams;
-            lackExpiryNanos = endpoint.monotonicNanos() + endpoint.timeouts().sessionTimeoutNanos();
+    private void checkMainSession(InputSession session, BitSet streams, long dueFrontier) {
+        mainResponseNanos = endpoint.monotonicNanos();
+        receivedFrontier = session.findCommittedFrontier(streams);
+        if (receivedFrontier < dueFrontier || receivedFrontier == Timestamps.BEGINNING) {
+            startSearch();
+            receivedFrontier = Math.min(dueFrontier, session.findFrontier(streams, StreamGroup::getLiveFrontier));
+        } else if (session.findUnresponsiveStreams().intersects(streams)) {
+            startSearch();
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Clock;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputMessage;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's sessions, fetches and buffered rows for one partition. The readers of a {@link TableInput} share it. */
 final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, BufferMemory.Owner {
+    private final Clock clock;
     private final PartitionId id;
     private final BufferMemory memory;
     private final Runnable changeListener;
@@ -34,6 +36,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
             BufferMemory memory,
             Runnable changeListener) {
         this.id = id;
+        clock = endpoint.environment().clock();
         this.memory = memory;
         this.changeListener = changeListener;
         links = new MemberLinks(endpoint, id, table, demand, this);
@@ -123,9 +126,9 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     @Override
     public void onLiveSpan(StreamSpan span, long originNanos, @Nullable RowBlock block) {
         if (block != null) {
-            onFetchedBlock(block, false);
+            addBlock(block, BufferMemory.Source.PUSH);
         }
-        for (StreamSpan part : liveSpans.addSpan(span, originNanos)) {
+        for (StreamSpan part : liveSpans.addSpan(span, originNanos, clock.monotonicNanos())) {
             readers.forEach(reader -> reader.reportLiveSpan(part, originNanos));
         }
     }
@@ -142,7 +145,11 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
 
     @Override
     public void onFetchedBlock(RowBlock block, boolean isBacklog) {
-        memory.addBlock(block, this, isBacklog);
+        addBlock(block, isBacklog ? BufferMemory.Source.BACKLOG_FETCH : BufferMemory.Source.RECENT_FETCH);
+    }
+
+    private void addBlock(RowBlock block, BufferMemory.Source source) {
+        memory.addBlock(block, this, source);
         buffer.addBlock(block);
         changeListener.run();
     }

@@ -1,6 +1,7 @@
 package org.australis.dataflow.input;
 
 import java.util.BitSet;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.state.StreamSpan;
@@ -26,7 +27,7 @@ final class RowBlock {
     private final SelectionVersion version;
     private final StreamSpan span;
     private final boolean hasUnlistedStreams;
-    private final EncodedRows rows;
+    private EncodedRows rows;
     private State state;
 
     /** {@code memberSpan} has the stream indexes of the session's member. */
@@ -66,8 +67,17 @@ final class RowBlock {
         return span;
     }
 
+    /** The payload is empty while the block {@link #isSpilled}. Only the event loop may call it. */
     EncodedRows getRows() {
         return rows;
+    }
+
+    boolean isSpilled() {
+        return rows.rowCount() > 0 && rows.payload().getSize() == 0;
+    }
+
+    void setPayload(ChunkedBytes payload) {
+        rows = new EncodedRows(rows.rowCount(), rows.firstRowTime(), rows.rowsEnd(), rows.decodedBytes(), payload);
     }
 
     /** Returns whether every row belongs to one of {@code streams}. */

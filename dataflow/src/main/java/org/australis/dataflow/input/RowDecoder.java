@@ -38,7 +38,7 @@ final class RowDecoder {
     private long cachedBytes;
 
     RowDecoder(long heapBytes) {
-        maxBytes = heapBytes / 8;
+        maxBytes = heapBytes / 16;
     }
 
     /** Returns the rows of {@code parts} as non-empty batches in the table's schema. */
@@ -79,14 +79,17 @@ final class RowDecoder {
     }
 
     private Batch joinParts(List<BlockPart> parts) {
-        List<Batch> slices = parts.stream()
-                .map(part ->
-                        part.cutRows(getOrCompute(part.block(), part.block().getRows()::decodeBatch)))
-                .toList();
-        RowBlock block = parts.getFirst().block();
-        return block.getVersion()
+        BlockPart first = parts.getFirst();
+        // The result shares the arrays of a whole block, which must not count twice.
+        Batch rows = parts.size() == 1 && first.isWholeSpan() && first.streams() == null
+                ? first.rows().decodeBatch()
+                : Batch.concatenate(parts.stream()
+                        .map(part -> part.cutRows(getOrCompute(part.block(), part.rows()::decodeBatch)))
+                        .toList());
+        return first.block()
+                .getVersion()
                 .selection()
-                .restoreColumns(Batch.concatenate(slices), block.getMapping().getSchema());
+                .restoreColumns(rows, first.block().getMapping().getSchema());
     }
 
     private Batch getOrCompute(Object key, Supplier<Batch> computation) {

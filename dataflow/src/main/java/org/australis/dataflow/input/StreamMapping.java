@@ -17,12 +17,20 @@ final class StreamMapping {
     private final TableStreams table;
     private final List<TableEntry.Stream> memberStreams;
     private final int[] tableIndexes;
+
+    /** The member indexes whose catalog index does not follow that of their predecessor. */
+    private final BitSet runStarts = new BitSet();
+
     private @Nullable StreamColumns columns;
 
     StreamMapping(TableStreams table, List<TableEntry.Stream> memberStreams) {
         this.table = table;
         this.memberStreams = memberStreams;
         tableIndexes = memberStreams.stream().mapToInt(table::findIndex).toArray();
+        for (int index = 1; index < tableIndexes.length; index++) {
+            runStarts.set(index, tableIndexes[index - 1] < 0 || tableIndexes[index] != tableIndexes[index - 1] + 1);
+        }
+        runStarts.set(tableIndexes.length);
     }
 
     StreamMapping addStreams(List<TableEntry.Stream> addedStreams) {
@@ -46,9 +54,10 @@ final class StreamMapping {
     /** Omits the streams that this node's catalog does not list yet. */
     BitSet toTableIndexes(BitSet memberIndexes) {
         BitSet result = new BitSet();
-        for (int index = memberIndexes.length() - 1; index >= 0; index = memberIndexes.previousSetBit(index - 1)) {
-            if (tableIndexes[index] >= 0) {
-                result.set(tableIndexes[index]);
+        for (int first = memberIndexes.nextSetBit(0), end; first >= 0; first = memberIndexes.nextSetBit(end)) {
+            end = Math.min(memberIndexes.nextClearBit(first), runStarts.nextSetBit(first + 1));
+            if (tableIndexes[first] >= 0) {
+                result.set(tableIndexes[first], tableIndexes[first] + end - first);
             }
         }
         return result;

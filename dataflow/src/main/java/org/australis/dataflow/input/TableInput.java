@@ -10,7 +10,6 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
-import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.Endpoint;
 
 /**
@@ -20,8 +19,7 @@ import org.australis.transport.Endpoint;
 final class TableInput {
     private final Endpoint endpoint;
     private final MemberDirectory directory;
-    private final BufferMemory memory;
-    private final RowDecoder decoder;
+    private final InputResources resources;
     private final List<TableReader> readers = new ArrayList<>();
     private final Map<String, PartitionInput> partitionsByRegion = new TreeMap<>();
     private final CoalescedTask changeReporter;
@@ -33,16 +31,10 @@ final class TableInput {
     /** When to release what only closed readers needed. Until then, a reader that replaces one of them finds it in place. */
     private long releaseNanos = Long.MAX_VALUE;
 
-    TableInput(
-            Endpoint endpoint,
-            MemberDirectory directory,
-            BufferMemory memory,
-            RowDecoder decoder,
-            ScanScope firstScope) {
+    TableInput(Endpoint endpoint, MemberDirectory directory, InputResources resources, ScanScope firstScope) {
         this.endpoint = endpoint;
         this.directory = directory;
-        this.memory = memory;
-        this.decoder = decoder;
+        this.resources = resources;
         table = new TableStreams(firstScope.table());
         demand = createDemand(new SelectionVersion(0, uniteSelections(List.of(firstScope))), List.of(firstScope));
         fetchStarter = new CoalescedTask(endpoint.scheduler(), this::startFetches);
@@ -69,7 +61,7 @@ final class TableInput {
                 scope,
                 partitionReaders,
                 demand.version().number(),
-                decoder,
+                resources,
                 listener));
         changeReporter.scheduleRun();
         return readers.getLast();
@@ -108,11 +100,7 @@ final class TableInput {
             releaseUnusedInput();
         }
         for (PartitionInput partition : partitionsByRegion.values()) {
-            dueFrontier = partition
-                    .getLiveSpans()
-                    .streamSpansSentBy(now - demand.overdueNanos())
-                    .mapToLong(StreamSpan::to)
-                    .reduce(dueFrontier, Math::max);
+            dueFrontier = Math.max(dueFrontier, partition.getLiveSpans().findLastSentBy(now - demand.overdueNanos()));
         }
         partitionsByRegion.values().forEach(partition -> partition.poll(now, dueFrontier));
         startFetches();
@@ -124,7 +112,7 @@ final class TableInput {
                 new PartitionId(table.getDefinition().name(), region),
                 table,
                 demand,
-                memory,
+                resources.memory(),
                 changeReporter::scheduleRun);
         endpoint.scheduler().execute(() -> partition.poll(endpoint.monotonicNanos(), dueFrontier));
         return partition;
@@ -207,7 +195,9 @@ final class TableInput {
 
     private void startFetches() {
         for (PartitionInput partition : partitionsByRegion.values()) {
-            partition.getFetches().startFetches(demand.version(), memory.computeFetchBytes(partitionsByRegion.size()));
+            partition
+                    .getFetches()
+                    .startFetches(demand, resources.memory().computeFetchBytes(partitionsByRegion.size()));
         }
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TableReader implements ScanReader {
     private final TableInput input;
     private final ScanScope scope;
-    private final RowDecoder decoder;
+    private final InputResources resources;
     private final Listener listener;
     private final long minVersion;
     private final List<PartitionReader> partitions;
@@ -35,13 +35,13 @@ final class TableReader implements ScanReader {
             ScanScope scope,
             List<PartitionReader> partitions,
             long minVersion,
-            RowDecoder decoder,
+            InputResources resources,
             Listener listener) {
         this.input = input;
         this.scope = scope;
         this.partitions = partitions;
         this.minVersion = minVersion;
-        this.decoder = decoder;
+        this.resources = resources;
         this.listener = listener;
         stallClassifier = new StallClassifier(clock, scope, partitions);
         partitions.forEach(partition -> streams.or(partition.getStreams()));
@@ -134,7 +134,7 @@ final class TableReader implements ScanReader {
         }
         boolean needsRows = from < scope.rowsEnd();
         ScanRead read = new ScanRead(
-                from, needsRows ? Math.min(limit, scope.rowsEnd()) : limit, maxRowCount, rejectedStreams, decoder);
+                from, needsRows ? Math.min(limit, scope.rowsEnd()) : limit, maxRowCount, rejectedStreams, resources);
         BlockFilter filter = new BlockFilter(minVersion, isCommittedOnly);
         for (PartitionReader partition : partitions) {
             if (isCommittedOnly) {

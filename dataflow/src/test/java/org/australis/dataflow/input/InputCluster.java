@@ -72,6 +72,11 @@ final class InputCluster {
             commitLog();
         }
 
+        void commitDelayedSegment(EncodedEntry segment, long ageNanos) {
+            store.append(segment, null, endpoint.monotonicNanos() - ageNanos);
+            commitLog();
+        }
+
         /** Commits an entry without an origin, so that no session gets its rows. */
         void commitEntry(EncodedEntry entry) {
             store.append(entry, null, PartitionView.NO_ORIGIN);

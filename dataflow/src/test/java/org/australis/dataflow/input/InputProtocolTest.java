@@ -11,13 +11,17 @@ import static org.australis.dataflow.input.InputCluster.listRows;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
 import org.australis.core.io.Capacities;
+import org.australis.core.io.Storage;
 import org.australis.dataflow.input.InputCluster.Row;
+import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
@@ -263,14 +267,14 @@ class InputProtocolTest {
     }
 
     @Test
-    void replayStaysWithinAQuarterOfTheHeapWhileAnotherReaderStandsStill() {
+    void replayStaysWithinAnEighthOfTheHeapWhileAnotherReaderStandsStill() {
         commitHistory(first, 1500);
         cluster.openReader();
         ScanReader reader = cluster.openReader();
 
         for (long from = 0; from < 75_000; from += 5000) {
             assertThat(cluster.readRows(reader, from, from + 5000, true)).hasSize(5000);
-            assertThat(cluster.service.getBufferedBytes()).isLessThanOrEqualTo(256 << 10);
+            assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo(128 << 10);
         }
     }
 
@@ -287,6 +291,89 @@ class InputProtocolTest {
         assertThat(cluster.readRows(reader, 0, 3000, true)).hasSize(3000);
 
         assertThat(world.getTime()).isLessThan(34 * SECOND);
+    }
+
+    @Test
+    void recentRowsBeyondTheMemoryLimitStayReadableWithoutAMemberFor30Seconds() {
+        ScanReader reader = cluster.openReader();
+        List<Row> rows = pushRowsBeyondTheMemoryLimit();
+
+        world.getNetwork().isolate("reader");
+
+        assertThat(cluster.readRows(reader, 0, rows.size(), false))
+                .hasSameSizeAs(rows)
+                .allMatch(row -> row.equals(rows.get((int) row.time())));
+        assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo(128 << 10);
+        world.runFor(31 * SECOND);
+        assertThat(world.getProcess("reader").getEnvironment().storage().listFiles("input-spill"))
+                .isEmpty();
+    }
+
+    @Test
+    void damagedSpilledRowsAreFetchedAgain() {
+        ScanReader reader = cluster.openReader();
+        List<Row> rows = pushRowsBeyondTheMemoryLimit();
+
+        Storage.File file =
+                world.getProcess("reader").getEnvironment().storage().open("input-spill/0");
+        file.overwrite(1000, new byte[100]);
+
+        assertThat(cluster.readRows(reader, 0, rows.size(), true))
+                .hasSameSizeAs(rows)
+                .allMatch(row -> row.equals(rows.get((int) row.time())));
+        assertThat(cluster.service.getStatistics().fetchedBytes()).isPositive();
+    }
+
+    @Test
+    void eachRowIsSentOnceWhileCommitsAreOverdueAndAnotherMemberIsSlightlyAhead() {
+        ScanReader reader = cluster.openReader();
+
+        for (int tick = 0; tick < 100; tick++) {
+            EncodedEntry segment = createSegment(BOTH_STREAMS, tick, tick + 1, List.of(new Row(tick, 0, 1)));
+            long originNanos = (10 + tick) * SECOND / 10;
+            world.schedule(originNanos + 7 * SECOND / 10, () -> second.commitDelayedSegment(segment, 7 * SECOND / 10));
+            world.schedule(originNanos + 8 * SECOND / 10, () -> first.commitDelayedSegment(segment, 8 * SECOND / 10));
+        }
+
+        for (long cursor = 0; cursor < 100; ) {
+            long from = cursor;
+            world.runUntil(() -> reader.getStableFrontier() > from, 3 * SECOND);
+            cursor = world.await(reader.read(from, from + 1, BOTH_STREAMS, true, false, 100), SECOND)
+                    .to();
+        }
+
+        long[] values = {1};
+        Column column = new Column.Longs(values, null);
+        int rowBytes = EncodedRows.encodeBatch(new Batch(1, values, new Column[] {column, column, column}))
+                .payload()
+                .getSize();
+        assertThat(cluster.service.getStatistics().pushedBytes()).isLessThan(110L * rowBytes);
+        assertThat(cluster.service.getStatistics().fetchedBytes()).isZero();
+    }
+
+    @Test
+    void congestedDiskGetsNoSpilledRows() {
+        ScanReader reader = cluster.openReader();
+        world.getProcess("reader").getDisk().setCongested(true);
+
+        List<Row> rows = pushRowsBeyondTheMemoryLimit();
+
+        assertThat(world.getProcess("reader").getDisk().listFiles()).isEmpty();
+        assertThat(cluster.readRows(reader, 0, rows.size(), false)).hasSameSizeAs(rows);
+    }
+
+    /** Returns the rows, whose times are their indexes. */
+    private List<Row> pushRowsBeyondTheMemoryLimit() {
+        SplittableRandom random = world.createRandom();
+        List<Row> rows = LongStream.range(0, 24_000)
+                .mapToObj(time -> new Row(time, 0, random.nextLong()))
+                .toList();
+        for (int from = 0; from < rows.size(); from += 1000) {
+            first.commitLiveSegment(createSegment(BOTH_STREAMS, from, from + 1000, rows.subList(from, from + 1000)));
+            world.runFor(SECOND / 4);
+        }
+        assertThat(cluster.service.getStatistics().pushedBytes()).isGreaterThan(128 << 10);
+        return rows;
     }
 
     private static void commitHistory(InputCluster.Member member, int segmentCount) {

@@ -179,7 +179,7 @@ public final class MemberView implements PartitionView {
 
     @Override
     public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to, BitSet excludedStreams) {
-        return readCommittedStreams(excludeStreams(from, to, excludedStreams))
+        return readStreamsAsynchronously(excludeStreams(from, to, excludedStreams), true)
                 .thenApply(rows -> () -> concatenateRows(rows.get()));
     }
 
@@ -203,11 +203,22 @@ public final class MemberView implements PartitionView {
     }
 
     @Override
-    public CompletableFuture<Supplier<List<StreamRows>>> readCommittedStreams(StreamSpan span) {
+    public CompletableFuture<Supplier<List<StreamRows>>> readStreamsAsynchronously(
+            StreamSpan span, boolean isCommitted) {
         requireRetained(span.from(), span.to());
-        return readRanges(
-                store.findCommittedRanges(span.from(), span.to(), BACKLOG_READ_BYTES),
-                new SpanCollector(span, store.getColumns(), stepMemory.createCollector()));
+        SpanCollector collector = new SpanCollector(span, store.getColumns(), stepMemory.createCollector());
+        if (!isCommitted) {
+            store.readOffers(span, collector);
+        }
+        // A truncation replaces this object, and may give the indexes of uncommitted entries to other segments.
+        PartitionState logged = store.getLogged();
+        return readRanges(store.findRanges(span, BACKLOG_READ_BYTES), collector).thenApply(rows -> {
+            if (!isCommitted && !logged.equals(store.getLogged())) {
+                throw new AustralisException(
+                        AustralisException.Code.UNAVAILABLE, "the log was truncated during the read of " + span);
+            }
+            return rows;
+        });
     }
 
     /** The entries that overlap a span can be far larger than its rows, so each group of them is sliced before the next is read. */

@@ -321,6 +321,11 @@ public final class PartitionStore {
             }
             return true;
         });
+        readOffers(span, collector);
+    }
+
+    /** Collects the rows of {@code span} that the log lacks. */
+    void readOffers(StreamSpan span, SpanCollector collector) {
         if (!offers.isEmpty()) {
             offers.readUnloggedRows(span.from(), span.to(), logged, getColumns(), collector::addSlice);
         }
@@ -329,11 +334,11 @@ public final class PartitionStore {
                 .forEach(offer -> collector.addSegment(offer.segment(), offer.rows()));
     }
 
-    /** Returns the committed segments that may have rows in {@code [from, to)}, as ascending ranges of about {@code rangeBytes}. */
-    List<EntryRange> findCommittedRanges(long from, long to, int rangeBytes) {
+    /** Returns the logged segments that may have rows in {@code span}, as ascending ranges of about {@code rangeBytes}. */
+    List<EntryRange> findRanges(StreamSpan span, int rangeBytes) {
         SpanSet indexes = new SpanSet();
-        log.visitSegments(0, from, to, (index, _) -> {
-            if (index <= committed.getLastIndex()) {
+        log.visitSegments(0, span.from(), span.to(), (index, segment) -> {
+            if (segment.streams().intersects(span.streams())) {
                 indexes.add(index, index + 1);
             }
             return true;

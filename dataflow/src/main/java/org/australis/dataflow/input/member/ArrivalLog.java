@@ -33,6 +33,10 @@ final class ArrivalLog {
     private final Map<Span, Long> unsealedIndexes = new HashMap<>();
     private final Map<MessageKey, List<InputMessage.LiveRows>> messages = new HashMap<>();
 
+    /** The rows that this round has read, up to the size of one arrival. */
+    private final Map<StreamSpan, List<PartitionView.StreamRows>> rowsBySpan = new HashMap<>();
+
+    private long readRowCount;
     private long firstIndex;
 
     ArrivalLog(PartitionView view) {
@@ -76,6 +80,8 @@ final class ArrivalLog {
     void sealArrivals() {
         unsealedIndexes.clear();
         messages.clear();
+        rowsBySpan.clear();
+        readRowCount = 0;
     }
 
     void removeExpired(long nowNanos) {
@@ -94,16 +100,28 @@ final class ArrivalLog {
         return messages.computeIfAbsent(new MessageKey(index, selection, streams), this::createMessages);
     }
 
+    private List<PartitionView.StreamRows> readRows(StreamSpan span, int maxRowCount) {
+        List<PartitionView.StreamRows> rows = maxRowCount == 0 ? List.of() : rowsBySpan.get(span);
+        if (rows == null) {
+            rows = view.readStreams(span);
+            readRowCount += maxRowCount;
+            if (readRowCount <= MAX_PUSHED_ROW_COUNT) {
+                rowsBySpan.put(span, rows);
+            }
+        }
+        return rows;
+    }
+
     private List<InputMessage.LiveRows> createMessages(MessageKey key) {
         PartitionView.LiveArrival arrival = getArrival(key.index());
         StreamSpan span = new StreamSpan(
                 key.streams(), arrival.span().from(), arrival.span().to());
         if (arrival.maxRowCount() <= MAX_PUSHED_ROW_COUNT) {
             try {
-                return new RowEncoder(view.getTable(), key.selection())
+                return new RowEncoder(view.getTable(), key.selection(), Integer.MAX_VALUE)
                         .encodeSpan(
                                 span,
-                                arrival.maxRowCount() == 0 ? List.of() : view.readStreams(span),
+                                readRows(span, arrival.maxRowCount()),
                                 (part, rows) -> new InputMessage.LiveRows(part, arrival.originNanos(), rows));
             } catch (AustralisException | UncheckedIOException exception) {
                 LOG.debug("Cannot push {}, which must be fetched: {}", span, exception.getMessage());

@@ -3,7 +3,9 @@ package org.australis.dataflow.input.member;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
@@ -21,9 +23,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers the fetches of one session, in steps and under its credit. Committed backlog is read, selected and encoded off the event loop. */
+/** Answers the fetches of one session, in steps and under its credit. The rows are read, selected and encoded off the event loop. */
 final class FetchResponder {
     private static final Logger LOG = LoggerFactory.getLogger(FetchResponder.class);
+
+    /** A reader keeps one decoded part of each partition, so parts are smaller than the steps that read the log. */
+    private static final int PARTS_PER_STEP = 4;
 
     private enum State {
         IDLE,
@@ -92,23 +97,28 @@ final class FetchResponder {
         Answer(InputRequest.Fetch request, PartitionView view) {
             this.request = request;
             this.view = view;
-            encoder = new RowEncoder(view.getTable(), request.selection());
+            encoder = new RowEncoder(
+                    view.getTable(),
+                    request.selection(),
+                    Math.ceilDiv(environment.capacities().stepRowCount(), PARTS_PER_STEP));
             cursor = request.span().from();
         }
 
         void scheduleStep() {
             Scheduler scheduler = environment.scheduler();
-            if (request.isBacklog()) {
-                Futures.addCallbacks(
-                        view.prefetchIndexes(
-                                cursor,
-                                request.span().to(),
-                                environment.capacities().stepRowCount()),
-                        _ -> scheduler.executeInBackground(cursor, this::runStep),
-                        FetchResponder.this::onFailure);
-            } else {
-                scheduler.executeComputation(environment.timeouts().failureTimeoutNanos(), this::runStep);
-            }
+            Futures.addCallbacks(
+                    view.prefetchIndexes(
+                            cursor,
+                            request.span().to(),
+                            environment.capacities().stepRowCount()),
+                    _ -> {
+                        if (request.isBacklog()) {
+                            scheduler.executeInBackground(cursor, this::runStep);
+                        } else {
+                            scheduler.executeComputation(environment.timeouts().failureTimeoutNanos(), this::runStep);
+                        }
+                    },
+                    FetchResponder.this::onFailure);
         }
 
         private void runStep() {
@@ -160,18 +170,18 @@ final class FetchResponder {
         private void readStep(StreamSpan span, boolean isCommitted) {
             BiFunction<StreamSpan, EncodedRows, InputMessage.FetchedRows> messageFactory =
                     (part, rows) -> new InputMessage.FetchedRows(part, isCommitted, rows);
-            if (isCommitted && request.isBacklog()) {
-                Futures.addCallbacks(
-                        view.readCommittedStreams(span)
-                                .thenCompose(rows -> environment
-                                        .scheduler()
-                                        .offloadInBackground(
-                                                () -> encoder.encodeSpan(span, rows.get(), messageFactory))),
-                        this::sendStep,
-                        FetchResponder.this::onFailure);
-            } else {
-                sendStep(encoder.encodeSpan(span, view.readStreams(span), messageFactory));
-            }
+            Futures.addCallbacks(
+                    view.readStreamsAsynchronously(span, isCommitted)
+                            .thenCompose(
+                                    rows -> offloadWork(() -> encoder.encodeSpan(span, rows.get(), messageFactory))),
+                    this::sendStep,
+                    FetchResponder.this::onFailure);
+        }
+
+        private <T> CompletableFuture<T> offloadWork(Supplier<T> work) {
+            return request.isBacklog()
+                    ? environment.scheduler().offloadInBackground(work)
+                    : environment.scheduler().offload(work);
         }
 
         private void sendStep(List<InputMessage.FetchedRows> messages) {

@@ -16,8 +16,13 @@ final class ProgressReader {
     private record GroupState(long committedFrontier, StreamGroup.Activity activity, List<Span> uncommittedSpans) {}
 
     private static final class GroupBuilder {
+        private final GroupState state;
         private final BitSet streams = new BitSet();
         private long rowsEnd = Timestamps.BEGINNING;
+
+        GroupBuilder(GroupState state) {
+            this.state = state;
+        }
     }
 
     private ProgressReader() {}
@@ -25,20 +30,24 @@ final class ProgressReader {
     static InputMessage.Progress readProgress(PartitionView view) {
         Map<GroupState, GroupBuilder> builders = new LinkedHashMap<>();
         int index = 0;
+        GroupBuilder builder = null;
         for (PartitionView.StreamView stream : view.getStreams()) {
-            GroupBuilder builder = builders.computeIfAbsent(
-                    new GroupState(stream.getCommittedFrontier(), findActivity(stream), stream.listUncommittedSpans()),
-                    _ -> new GroupBuilder());
+            long frontier = stream.getCommittedFrontier();
+            StreamGroup.Activity activity = findActivity(stream);
+            List<Span> spans = stream.getLiveFrontier() > frontier ? stream.listUncommittedSpans() : List.of();
+            // A stream usually has the state of its predecessor.
+            if (builder == null
+                    || frontier != builder.state.committedFrontier()
+                    || activity != builder.state.activity()
+                    || !spans.equals(builder.state.uncommittedSpans())) {
+                builder = builders.computeIfAbsent(new GroupState(frontier, activity, spans), GroupBuilder::new);
+            }
             builder.streams.set(index++);
             builder.rowsEnd = Math.max(builder.rowsEnd, stream.getRowsEnd());
         }
         List<StreamGroup> groups = new ArrayList<>();
-        builders.forEach((state, builder) -> groups.add(new StreamGroup(
-                builder.streams,
-                state.committedFrontier(),
-                builder.rowsEnd,
-                state.activity(),
-                state.uncommittedSpans())));
+        builders.forEach((state, group) -> groups.add(new StreamGroup(
+                group.streams, state.committedFrontier(), group.rowsEnd, state.activity(), state.uncommittedSpans())));
         return new InputMessage.Progress(groups);
     }
 

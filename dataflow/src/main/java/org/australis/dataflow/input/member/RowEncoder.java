@@ -6,16 +6,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.selection.Selection;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.state.StreamSpan;
 
-/** Applies a selection to the rows of a table, and encodes the result. Any thread may use it. */
-record RowEncoder(TableDefinition table, Selection selection) {
+/**
+ * Applies a selection to the rows of a table, and encodes the result. Any thread may use it.
+ *
+ * @param partRowCount a span with more selected rows is divided, as if they were evenly spaced
+ */
+record RowEncoder(TableDefinition table, Selection selection, int partRowCount) {
     /**
      * Returns disjoint parts that cover {@code span}. A reader can tell the stream of each row: from the stream column or, in a
      * table without one, because a part with rows has one stream.
@@ -38,9 +44,43 @@ record RowEncoder(TableDefinition table, Selection selection) {
             batchesByStreams.put(emptyStreams, List.of());
         }
         List<T> parts = new ArrayList<>();
-        batchesByStreams.forEach((streams, batches) -> parts.add(partFactory.apply(
-                new StreamSpan(streams, span.from(), span.to()),
-                EncodedRows.encodeBatch(Batch.concatenate(batches.reversed())))));
+        batchesByStreams.forEach((streams, batches) -> {
+            long from = span.from();
+            for (long to : listPartEnds(batches, span.to())) {
+                List<Batch> slices = new ArrayList<>();
+                for (Batch batch : batches.reversed()) {
+                    slices.add(from == span.from() && to == span.to() ? batch : batch.slice(from, to));
+                }
+                parts.add(partFactory.apply(
+                        new StreamSpan(streams, from, to), EncodedRows.encodeBatch(Batch.concatenate(slices))));
+                from = to;
+            }
+        });
         return parts;
+    }
+
+    private long[] listPartEnds(List<Batch> batches, long end) {
+        long partCount =
+                Math.ceilDiv(batches.stream().mapToLong(Batch::rowCount).sum(), partRowCount);
+        if (partCount <= 1) {
+            return new long[] {end};
+        }
+        long minTime = Timestamps.END;
+        long maxTime = Timestamps.BEGINNING;
+        for (Batch batch : batches) {
+            long[] times = batch.times();
+            for (int row = 0; row < batch.rowCount(); row++) {
+                minTime = Math.min(minTime, times[row]);
+                maxTime = Math.max(maxTime, times[row]);
+            }
+        }
+        long start = minTime;
+        long width = maxTime / partCount - minTime / partCount;
+        return LongStream.concat(
+                        LongStream.range(1, partCount)
+                                .map(index -> start + index * width)
+                                .filter(time -> time > start && time < end),
+                        LongStream.of(end))
+                .toArray();
     }
 }

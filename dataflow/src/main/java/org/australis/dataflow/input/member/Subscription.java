@@ -22,7 +22,12 @@ final class Subscription {
     private final ArrivalLog arrivals;
     private final MembershipSender membership;
     private InputRequest.Push push = new InputRequest.Push(new BitSet(), Timestamps.BEGINNING);
+
+    /** The arrivals before this index preceded {@link #push}. */
+    private long pushIndex;
+
     private long nextIndex;
+    private long announcedEndIndex;
     private InputMessage.@Nullable Progress sentProgress;
 
     Subscription(Clock clock, Session session, InputRequest.Subscribe request, ArrivalLog arrivals) {
@@ -61,6 +66,7 @@ final class Subscription {
             nextIndex = 0;
         }
         push = newPush;
+        pushIndex = arrivals.getEndIndex();
     }
 
     void sendChanges(PartitionView view, InputMessage.Progress progress) {
@@ -87,18 +93,19 @@ final class Subscription {
     /** Returns false if the arrival was too old to be sent with its rows. */
     private boolean sendArrival(PartitionView.LiveArrival arrival) {
         StreamSpan span = arrival.span();
-        if (span.to() <= push.from()) {
-            return true;
-        }
+        boolean isRepeated = nextIndex < announcedEndIndex;
+        announcedEndIndex = Math.max(announcedEndIndex, nextIndex + 1);
         boolean isRecent = clock.monotonicNanos() - arrival.originNanos() <= request.maxAgeNanos();
-        BitSet pushedStreams = isRecent
-                ? BitSets.intersectSets(span.streams(), Objects.requireNonNullElse(push.streams(), span.streams()))
-                : new BitSet();
+        BitSet pushedStreams = new BitSet();
+        if (isRecent && (nextIndex >= pushIndex || span.to() > push.from())) {
+            pushedStreams =
+                    BitSets.intersectSets(span.streams(), Objects.requireNonNullElse(push.streams(), span.streams()));
+        }
         if (!pushedStreams.isEmpty()) {
             arrivals.encodeArrival(nextIndex, request.selection(), pushedStreams)
                     .forEach(message -> session.send(message::write));
         }
-        if (!pushedStreams.equals(span.streams())) {
+        if (!isRepeated && !pushedStreams.equals(span.streams())) {
             StreamSpan announcedSpan =
                     new StreamSpan(BitSets.subtractSet(span.streams(), pushedStreams), span.from(), span.to());
             session.send(new InputMessage.LiveRows(announcedSpan, arrival.originNanos(), null)::write);

@@ -69,7 +69,7 @@ public sealed interface InputRequest {
      * Sets the streams whose live spans are sent with their rows. If it adds streams, the recent spans are sent again.
      *
      * @param streams null for all streams, also future ones
-     * @param from live spans that end by this time are omitted
+     * @param from the rows of earlier live spans that end by this time are not sent
      */
     record Push(@Nullable BitSet streams, long from) implements InputRequest {
         @Override

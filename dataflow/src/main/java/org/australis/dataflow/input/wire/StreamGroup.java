@@ -31,8 +31,12 @@ public record StreamGroup(
 
     /** Returns whether the member has the rows at {@code time}, committed or not. */
     public boolean holdsTime(long time) {
-        return time < committedFrontier
-                || uncommittedSpans.stream().anyMatch(span -> span.from() <= time && time < span.to());
+        for (Span span : uncommittedSpans) {
+            if (span.from() <= time && time < span.to()) {
+                return true;
+            }
+        }
+        return time < committedFrontier;
     }
 
     /** Returns the first time after {@code time} at which {@link #holdsTime} changes, or {@code END}. */

@@ -1,0 +1,62 @@
+package org.australis.dataflow.input;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.dataflow.input.wire.EncodedRows;
+import org.australis.ingest.state.StreamSpan;
+
+/** Collects the parts of blocks that one read returns, and their provenance. */
+final class PartCollector {
+    private final InputResources resources;
+    private final BitSet rejectedStreams;
+    private final List<BlockPart> parts = new ArrayList<>();
+    private final Map<InputSession, BitSet> unvouchedStreams = new HashMap<>();
+    private long rowCount;
+    private boolean hasOrphanedRows;
+    private boolean hasLostBlock;
+
+    /** The scan's own condition rejects the rows of {@code rejectedStreams}, so they need not be removed. */
+    PartCollector(InputResources resources, BitSet rejectedStreams) {
+        this.resources = resources;
+        this.rejectedStreams = rejectedStreams;
+    }
+
+    void addPart(RowBlock block, StreamSpan span) {
+        RowBlock.State state = block.updateState();
+        hasOrphanedRows |= state == RowBlock.State.ORPHANED;
+        if (state == RowBlock.State.UNCOMMITTED) {
+            unvouchedStreams.merge(block.getSession(), span.streams(), BitSets::uniteSets);
+        }
+        long from = Math.max(span.from(), block.getRows().firstRowTime());
+        long to = Math.min(span.to(), block.getRows().rowsEnd());
+        if (from >= to || hasLostBlock) {
+            return;
+        }
+        EncodedRows rows = resources.memory().loadRows(block);
+        if (rows == null) {
+            hasLostBlock = true;
+            return;
+        }
+        boolean needsFilter = !block.hasOnlyStreams(span.streams())
+                && !block.hasOnlyStreams(BitSets.uniteSets(span.streams(), rejectedStreams));
+        parts.add(new BlockPart(block, rows, from, to, needsFilter ? span.streams() : null));
+        rowCount += parts.getLast().estimateRowCount();
+    }
+
+    /** Returns whether a spilled block could not be read. It has been evicted, and the parts are incomplete. */
+    boolean hasLostBlock() {
+        return hasLostBlock;
+    }
+
+    InputRows createRows(long to) {
+        return new InputRows(
+                to,
+                rowCount,
+                () -> resources.decoder().decodeParts(parts),
+                new SessionProvenance(unvouchedStreams, hasOrphanedRows));
+    }
+}

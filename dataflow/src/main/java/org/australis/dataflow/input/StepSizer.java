@@ -1,0 +1,57 @@
+package org.australis.dataflow.input;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.dataflow.input.wire.EncodedRows;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.ingest.store.StepPlanner;
+
+/** Finds the end of one read from the sizes of the buffered blocks. Reads that start at different times soon end at the same ones. */
+final class StepSizer {
+    /** A wider row counts as several, so that a step's memory is bounded too. */
+    private static final int BYTES_PER_ROW = 128;
+
+    private final long from;
+    private final int maxRowCount;
+    private final List<LogEntry.Segment> extents = new ArrayList<>();
+
+    /** Of the blocks of one partition that have no rows before {@link #from}, up to the first that exceeds the step. */
+    private long passedRowCount;
+
+    private long passedEnd;
+
+    StepSizer(long from, int maxRowCount) {
+        this.from = from;
+        this.maxRowCount = maxRowCount;
+    }
+
+    /** Adds the blocks of one partition, and returns a time in {@code span} that the read cannot exceed. */
+    long addBlocks(InputBuffer buffer, StreamSpan span, BlockFilter filter) {
+        passedRowCount = 0;
+        passedEnd = from;
+        return buffer.visitBlocks(span, filter, this::tryAddBlock);
+    }
+
+    /** {@code limit} must not exceed any result of {@link #addBlocks}. */
+    long findStepEnd(long limit) {
+        extents.removeIf(extent -> !extent.mayHaveRowsIn(from, limit));
+        return StepPlanner.findStepEnd(extents, from, limit, maxRowCount);
+    }
+
+    private boolean tryAddBlock(RowBlock block) {
+        StreamSpan span = block.getSpan();
+        if (passedRowCount > maxRowCount && span.from() >= passedEnd) {
+            return false;
+        }
+        EncodedRows rows = block.getRows();
+        int weight = (int) Math.max(rows.rowCount(), rows.decodedBytes() / BYTES_PER_ROW);
+        extents.add(new LogEntry.Segment(
+                span.streams(), span.from(), span.to(), false, weight, rows.firstRowTime(), rows.rowsEnd(), 0));
+        if (passedRowCount <= maxRowCount && rows.firstRowTime() >= from) {
+            passedRowCount += weight;
+            passedEnd = Math.max(passedEnd, rows.rowsEnd());
+        }
+        return true;
+    }
+}
