@@ -15,12 +15,12 @@ import yaml
 
 from australis._alert_store import AlertStore
 from australis._encoding import Rows, convert_to_frame, encode_columns
-from australis._errors import AustralisError
+from australis._errors import AustralisError, QueryDroppedError
 from australis._events import Alert, Event, decode_event
 from australis._lifecycle import AlertTiming
 from australis._record import convert_to_astropy, fetch_stable_frontier, read_stable_frame
 from australis._schema import QueryDescription, TableDescription, parse_columns, parse_query_description
-from australis._subscription import format_query_path, is_end_of_dropped_record, read_events
+from australis._subscription import format_query_path, read_events
 from australis._time import BEGINNING, END, TimeLike, convert_to_nanoseconds
 from australis._transport import LOG, Transport
 from australis._writer import Writer
@@ -141,7 +141,7 @@ class Client:
                         event, replace(timing, withdrawal_delay_nanos=0) if is_last else timing
                     )
             except AustralisError as error:
-                if is_end_of_dropped_record(error):
+                if isinstance(error, QueryDroppedError):
                     yield from store.withdraw_open_alerts()
                 raise
 

@@ -11,3 +11,7 @@ class AustralisError(Exception):
 
     def __str__(self) -> str:
         return self.message
+
+
+class QueryDroppedError(AustralisError):
+    """The `conflict` that follows the last stable event of a dropped query. A purge is a plain `not_found`."""

@@ -11,7 +11,7 @@ from urllib.parse import quote, urlencode
 import orjson
 from urllib3.exceptions import HTTPError
 
-from australis._errors import AustralisError
+from australis._errors import AustralisError, QueryDroppedError
 from australis._held_versions import HeldVersions
 from australis._schema import JsonObject, QueryDescription, parse_query_description
 from australis._stall_monitor import StallMonitor, lacks_replica
@@ -24,11 +24,6 @@ _SILENCE_TIMEOUT_SECONDS = 2.5
 
 def format_query_path(query: str) -> str:
     return f"/v1/queries/{quote(query, safe='')}"
-
-
-def is_end_of_dropped_record(error: AustralisError) -> bool:
-    """Return whether `error` follows the last stable event of a dropped query. A purge has another code."""
-    return error.code == "conflict" and error.message.endswith(" was dropped")
 
 
 def read_events(
@@ -136,7 +131,8 @@ def _read_connection(
         for line in _split_lines(response.stream(None)):
             event = json.loads(line, parse_float=str) if has_decimals else orjson.loads(line)
             if event["type"] == "error":
-                raise AustralisError(event["code"], event["message"])
+                error_type = QueryDroppedError if event.get("dropped") else AustralisError
+                raise error_type(event["code"], event["message"])
             yield event
             if (successor_index := stall_monitor.find_successor(event)) is not None:
                 transport.replace_node(node_index, successor_index)

@@ -49,7 +49,7 @@ export function followResults(getQuery, setState, table, plot, signal) {
     let isFirstSpan = true;
     try {
       for await (const event of readEvents(`${path}/events${from}`, connectionSignal)) {
-        if (event.type === "error" && event.code === "conflict" && event.message.endsWith(" was dropped")) {
+        if (event.type === "error" && event.dropped) {
           hasEnded = true;
           return;
         }

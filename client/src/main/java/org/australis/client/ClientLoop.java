@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.australis.client.subscriber.QueryDroppedException;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.runtime.ProcessEnvironment;
@@ -42,6 +43,9 @@ record ClientLoop(ProcessEnvironment process) {
 
     /** Returns the same error with the calling thread's stack trace. */
     static AustralisException copyError(AustralisException error) {
+        if (error instanceof QueryDroppedException drop) {
+            return new QueryDroppedException(String.valueOf(drop.getMessage()), drop.isRecordComplete());
+        }
         return new AustralisException(error.code(), String.valueOf(error.getMessage()), error);
     }
 

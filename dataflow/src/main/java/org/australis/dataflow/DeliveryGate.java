@@ -8,6 +8,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class DeliveryGate {
     private long stableFrontier;
 
     private long overdueEnd = Timestamps.BEGINNING;
-    private String failure = "";
+    private StopReason failure = StopReason.NONE;
     private boolean isCheckScheduled;
 
     /** {@code identity} names the fragment in labels, and {@code deadlineNanos} is the age of its input at which it must emit. */
@@ -94,10 +95,10 @@ final class DeliveryGate {
         broadcaster.announceStableFrontier(Math.min(stableFrontier, limit));
     }
 
-    /** An empty {@code reason} withdraws the failure. */
-    void announceFailure(String reason) {
+    /** {@link StopReason#NONE} withdraws the failure. */
+    void announceFailure(StopReason reason) {
         failure = reason;
-        broadcaster.announceFailure(stableFrontier <= limit ? reason : "");
+        broadcaster.announceFailure(stableFrontier <= limit ? reason : StopReason.NONE);
     }
 
     void raiseLimit(long newLimit) {

@@ -12,6 +12,7 @@ import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.lane.Bucket;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.lane.Fragment;
@@ -295,9 +296,9 @@ final class FragmentRun implements StageRun, FragmentOutput {
 
     /** A stage records its own failure, so it is only passed on. A scan has no replicas, so its consumer fails for it. */
     private void checkProducers() {
-        String scanFailure = inputs.findUpstreamFailure(true);
+        StopReason scanFailure = inputs.findUpstreamFailure(true);
         if (scanFailure != null) {
-            output.onInputFailure(scanFailure);
+            output.onInputFailure(scanFailure.message());
             return;
         }
         output.setProducerFailure(

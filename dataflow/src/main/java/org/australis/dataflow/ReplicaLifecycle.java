@@ -15,6 +15,7 @@ import org.australis.dataflow.ReplicaState.Running;
 import org.australis.dataflow.ReplicaState.Stopped;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentFailures;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.lane.FragmentProgram;
 import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.stage.StableState;
@@ -115,13 +116,13 @@ final class ReplicaLifecycle {
                     case FAILED -> new Failed(state.stableState(), stop.reason());
                     case FINISHED -> createFinishedState(stop.reason());
                 });
-        if (stop.reason().isEmpty()
+        if (stop.reason().isNone()
                 && getStableFrontier() >= query.getEntry().span().to()) {
             output.setStalledOn(List.of());
         } else {
             output.announceAbsence();
         }
-        output.announceFailure(stop.isAnnounced() ? stop.reason() : "");
+        output.announceFailure(stop.isAnnounced() ? stop.reason() : StopReason.NONE);
         return true;
     }
 
@@ -165,8 +166,8 @@ final class ReplicaLifecycle {
     }
 
     /** As {@code StageOutput.setProducerFailure}. A producer records its own failure, so it is only passed on. */
-    void setProducerFailure(@Nullable String reason) {
-        output.announceFailure(Objects.requireNonNullElse(reason, ""));
+    void setProducerFailure(@Nullable StopReason reason) {
+        output.announceFailure(Objects.requireNonNullElse(reason, StopReason.NONE));
         if (reason != null && (query.getEntry().dropped() || !query.isRunning())) {
             endRun();
         }
@@ -254,7 +255,7 @@ final class ReplicaLifecycle {
             return false;
         }
         checkpoints.requestCheckpoint();
-        output.announceFailure("");
+        output.announceFailure(StopReason.NONE);
         return state instanceof Ready;
     }
 
@@ -317,7 +318,7 @@ final class ReplicaLifecycle {
         applyCatalog();
     }
 
-    private Finished createFinishedState(String reason) {
+    private Finished createFinishedState(StopReason reason) {
         return new Finished(
                 state instanceof Finished ? state.stableState() : loader.createFinalState(getLoggedFrontier()), reason);
     }

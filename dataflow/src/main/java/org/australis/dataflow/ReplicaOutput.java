@@ -11,6 +11,7 @@ import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.stage.StageRun;
@@ -164,8 +165,8 @@ final class ReplicaOutput {
         }
     }
 
-    /** Declares why the replica has stopped or, with an empty {@code reason}, that it has not. */
-    void announceFailure(String reason) {
+    /** Declares why the replica has stopped or, with {@link StopReason#NONE}, that it has not. */
+    void announceFailure(StopReason reason) {
         gates.forEach(gate -> gate.announceFailure(reason));
     }
 

@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageRun;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +10,16 @@ sealed interface ReplicaState {
     /** Returns the state of a replica that has loaded {@code stableState} from {@code checkpoint}. */
     static ReplicaState createRecovered(@Nullable Checkpoint checkpoint, StableState stableState) {
         // The node's copy of the catalog may not show yet that the query has ended.
-        return checkpoint != null && checkpoint.isFinal() ? new Finished(stableState, "") : new Ready(stableState);
+        return checkpoint != null && checkpoint.isFinal()
+                ? new Finished(stableState, StopReason.NONE)
+                : new Ready(stableState);
     }
 
     StableState stableState();
 
-    /** Returns why the replica has stopped, or an empty string. */
-    default String reason() {
-        return "";
+    /** Returns why the replica has stopped, or {@link StopReason#NONE}. */
+    default StopReason reason() {
+        return StopReason.NONE;
     }
 
     /** The table of transitions. A state follows itself when its reason changes or it takes a peer's state. */
@@ -42,13 +45,13 @@ sealed interface ReplicaState {
     }
 
     /** Has no output due, because of a recorded failure or a drop whose end is open. It resumes from its checkpoint when some is. */
-    record Stopped(StableState stableState, String reason) implements ReplicaState {}
+    record Stopped(StableState stableState, StopReason reason) implements ReplicaState {}
 
     /** Its run has failed or has read all output of a failed producer. It is not run again while the catalog has the failure. */
-    record Failed(StableState stableState, String reason) implements ReplicaState {}
+    record Failed(StableState stableState, StopReason reason) implements ReplicaState {}
 
     /** Never reads input again, because its version is dropped or has reached its replacement. It keeps only its frontier. */
-    record Finished(StableState stableState, String reason) implements ReplicaState {}
+    record Finished(StableState stableState, StopReason reason) implements ReplicaState {}
 
     /** Is unassigned, or has had a disk fault, after which the host starts a new replica. */
     record Closed(StableState stableState) implements ReplicaState {}

@@ -23,6 +23,7 @@ import org.australis.dataflow.exchange.OpenWindows;
 import org.australis.dataflow.feed.Lineage;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.lane.ChannelLineage;
 import org.australis.dataflow.lane.FragmentInput;
 import org.australis.dataflow.lane.SUnion;
@@ -319,9 +320,9 @@ final class StageInputs implements FragmentInput {
 
     /** Returns why every replica of a producing scan, or else of a producing stage, has failed; otherwise null. */
     @Nullable
-    String findUpstreamFailure(boolean isScan) {
+    StopReason findUpstreamFailure(boolean isScan) {
         for (InputChannel channel : channels) {
-            String failure = channel.getReceiver().findFailure();
+            StopReason failure = channel.getReceiver().findFailure();
             if (failure != null && lookbacksByScanReceiver.containsKey(channel.getReceiver()) == isScan) {
                 return failure;
             }

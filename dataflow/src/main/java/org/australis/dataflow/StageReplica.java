@@ -12,6 +12,7 @@ import org.australis.dataflow.exchange.FeedCursor;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageOutput;
@@ -169,7 +170,9 @@ final class StageReplica implements FeedProvider {
                 status.missing(),
                 state.stableState().getStateBytes(),
                 state.stableState().getErrorCount(),
-                run != null && run.isInputTrimmed() ? ClusterStatus.FragmentStatus.TRIMMED_INPUT : state.reason(),
+                run != null && run.isInputTrimmed()
+                        ? ClusterStatus.FragmentStatus.TRIMMED_INPUT
+                        : state.reason().message(),
                 state instanceof ReplicaState.Finished,
                 output.getFinality()
                         .includesDeliveredOutput(
@@ -262,7 +265,7 @@ final class StageReplica implements FeedProvider {
         recovery.poll(
                 this,
                 lifecycle.getStableFrontier(),
-                !lifecycle.getState().reason().isEmpty(),
+                !lifecycle.getState().reason().isNone(),
                 run == null ? lacksReleasedOutput : run.isInputTrimmed(),
                 run == null ? null : run.findCopySource());
         if (lacksReleasedOutput
@@ -316,7 +319,7 @@ final class StageReplica implements FeedProvider {
         }
 
         @Override
-        public void setProducerFailure(@Nullable String reason) {
+        public void setProducerFailure(@Nullable StopReason reason) {
             lifecycle.setProducerFailure(reason);
         }
 

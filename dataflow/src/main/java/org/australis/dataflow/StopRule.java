@@ -3,7 +3,7 @@ package org.australis.dataflow;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
-import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.feed.StopReason;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from the catalog whether a replica has output due. It changes nothing. */
@@ -18,10 +18,10 @@ final class StopRule {
     /**
      * The decision to stop.
      *
-     * @param reason empty if the version has reached its replacement
+     * @param reason {@link StopReason#NONE} if the version has reached its replacement
      * @param isAnnounced whether consumers get the reason, and so expect no more output
      */
-    record Stop(Target target, String reason, boolean isAnnounced) {}
+    record Stop(Target target, StopReason reason, boolean isAnnounced) {}
 
     private final DeployedQuery query;
     private final FragmentId id;
@@ -55,12 +55,12 @@ final class StopRule {
             // A lost state is recomputed by a new version, for which subscribers wait.
             return new Stop(
                     isFinished ? Target.FINISHED : hasFailed ? Target.FAILED : Target.STOPPED,
-                    failure.reason(),
+                    StopReason.createFailure(failure.reason()),
                     failure.cause() != FailureEntry.Cause.STATE_LOST);
         }
         long spanEnd = query.getEntry().span().to();
         return isFinished || (spanEnd != Timestamps.END && loggedFrontier >= spanEnd)
-                ? new Stop(Target.FINISHED, "", false)
+                ? new Stop(Target.FINISHED, StopReason.NONE, false)
                 : null;
     }
 
@@ -90,21 +90,21 @@ final class StopRule {
     }
 
     /** Subscribers get the reason only if they need output beyond the end of the record. */
-    private String describeDrop(long loggedFrontier) {
+    private StopReason describeDrop(long loggedFrontier) {
         long end = query.getEntry().span().to();
         if (end != Timestamps.END && !query.hasOnlyEmptySuccessors()) {
-            return "the record has a gap, because version " + query.getEntry().name() + " stopped before "
-                    + Timestamps.format(end) + "; subscribe from that time to read the rest";
+            return StopReason.createFailure(
+                    "the record has a gap, because version " + query.getEntry().name() + " stopped before "
+                            + Timestamps.format(end) + "; subscribe from that time to read the rest");
         }
         String name = query.getEntry().resolveQueryName();
         if (query.hasIncompleteDrain() || loggedFrontier < query.findOutputEnd()) {
-            return "query " + name + " failed at the end of its record, and was dropped";
+            return StopReason.createDrop(StopReason.Kind.FAILED_AFTER_DROP, name);
         }
         if (query.hasFailedBeforeDrop()) {
-            return FeedReceiver.describeDropAfterFailure(name);
+            return StopReason.createDrop(StopReason.Kind.DROPPED_AFTER_FAILURE, name);
         }
-        // An earlier release stored no end, so another replica may have more of the record.
         boolean isEndKnown = query.holdsInput() || query.findReleasedEnd() != Timestamps.BEGINNING;
-        return (isEndKnown ? "" : "the record ends, because ") + FeedReceiver.describeCompleteDrop(name);
+        return StopReason.createDrop(isEndKnown ? StopReason.Kind.DROPPED : StopReason.Kind.DROPPED_WITHOUT_END, name);
     }
 }

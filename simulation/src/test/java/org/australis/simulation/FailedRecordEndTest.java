@@ -1,5 +1,6 @@
 package org.australis.simulation;
 
+import org.australis.client.subscriber.QueryDroppedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -23,8 +24,8 @@ class FailedRecordEndTest extends FailingQueryFixture {
         assertThat(fetchRecordFailure()).isEqualTo(DROP_AFTER_FAILURE);
         script.world.runFor(SECOND);
         assertRecordEndsAfter(rows, DROP_AFTER_FAILURE);
-        script.restartNodes();
-        assertRecordEndsAfter(rows, DROP_AFTER_FAILURE);
+        script.restartNodes(); assertRecordEndsAfter(rows, DROP_AFTER_FAILURE); RecordReader reader = script.subscribe("q", BEGINNING); script.world.runFor(3 * SECOND);
+assertThat(reader.findError()).isInstanceOfSatisfying(QueryDroppedException.class, error -> assertThat(error.isRecordComplete()).isFalse());
         assertThat(fetchRecordFailure()).isEqualTo(DROP_AFTER_FAILURE);
     }
 
@@ -56,7 +57,7 @@ class FailedRecordEndTest extends FailingQueryFixture {
         sendSeconds(15);
 
         assertThat(reader.getFailure()).isEqualTo("query q was dropped");
-        assertThat(fetchRecordFailure()).isEmpty();
+        assertThat(reader.findError()).isInstanceOfSatisfying(QueryDroppedException.class, error -> assertThat(error.isRecordComplete()).isTrue());assertThat(fetchRecordFailure()).isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.australis.simulation;
 
+import org.australis.client.subscriber.QueryDroppedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -20,5 +21,6 @@ class LostDrainTest extends FailingQueryFixture {
 
         assertThat(reader.getFrontier()).isLessThan(nextSecond * SECOND);
         assertThat(reader.getFailure()).contains("failed at the end of its record");
+assertThat(reader.findError()).isInstanceOfSatisfying(QueryDroppedException.class, error -> assertThat(error.isRecordComplete()).isFalse());
     }
 }

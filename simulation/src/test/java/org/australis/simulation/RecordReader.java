@@ -1,5 +1,6 @@
 package org.australis.simulation;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ final class RecordReader implements QueryListener {
     private long from = Timestamps.END;
     private long frontier = Timestamps.BEGINNING;
     private int tentativeEventCount;
-    private String failure = "";
+    private @Nullable AustralisException error;
     private FeedState state = FeedState.STABLE;
 
     /** Subscribes in a new process of region r1. */
@@ -81,8 +82,7 @@ final class RecordReader implements QueryListener {
     }
 
     @Override
-    public void onFailure(AustralisException error) {
-        failure = String.valueOf(error.getMessage());
+    public void onFailure(AustralisException failure) { error = failure;
     }
 
     List<Row> getStableRows() {
@@ -104,8 +104,9 @@ final class RecordReader implements QueryListener {
     }
 
     String getFailure() {
-        return failure;
-    }
+        return error == null ? "" : String.valueOf(error.getMessage()); }
+
+@Nullable AustralisException findError() { return error; }
 
     long getFrom() {
         return from;

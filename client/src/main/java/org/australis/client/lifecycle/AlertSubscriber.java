@@ -6,8 +6,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
+import org.australis.client.subscriber.QueryDroppedException;
 import org.australis.client.subscriber.QueryEvent;
-import org.australis.client.subscriber.QuerySubscription;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.AlertTiming;
@@ -112,7 +112,7 @@ public final class AlertSubscriber implements AutoCloseable {
         } catch (AustralisException error) {
             if (error.code() == AustralisException.Code.NOT_FOUND) {
                 store.discardStart();
-            } else if (QuerySubscription.isEndOfDroppedRecord(error) && store.findQuery() != null) {
+            } else if (error instanceof QueryDroppedException && store.findQuery() != null) {
                 store.bindQuery(subscriber.getQuery());
                 if (store.withdrawOpenAlerts()) {
                     return false;

@@ -2,11 +2,9 @@ package org.australis.client.subscriber;
 
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -21,6 +19,7 @@ import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Overlay;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
@@ -113,12 +112,6 @@ public final class QuerySubscription {
         storage.delete(SPOOL_ROOT);
     }
 
-    /** Returns whether {@code error} follows the last stable event of a dropped query. A purge has another code. */
-    public static boolean isEndOfDroppedRecord(AustralisException error) {
-        return error.code() == AustralisException.Code.CONFLICT
-                && String.valueOf(error.getMessage()).endsWith(" was dropped");
-    }
-
     /** Stops the events after the current few. Nothing accumulates: the replicas are read again after {@link #resume}. */
     public void pause() {
         isPauseRequested = true;
@@ -207,7 +200,11 @@ public final class QuerySubscription {
         for (AdminMethods.FailedSpan span : described.failedSpans()) {
             if (span.from() <= frontier
                     && frontier < span.to()
-                    && (span.isContinuation() || (receiver != null && receiver.hasEndedWith(span.reason())))) {
+                    && (span.isContinuation()
+                            || (receiver != null
+                                    && receiver.findEndReason(
+                                                    reason -> reason.message().equals(span.reason()))
+                                            != null))) {
                 fail(new AustralisException(AustralisException.Code.CONFLICT, span.reason()));
             }
         }
@@ -451,17 +448,17 @@ public final class QuerySubscription {
         long frontier = currentFeed.getStableFrontier();
         updateStall();
         deliverEvents();
-        String name = queryName.toLowerCase(Locale.ROOT);
-        String failure = Stream.of(FeedReceiver.describeCompleteDrop(name), FeedReceiver.describeDropAfterFailure(name))
-                .filter(current::hasEndedWith)
-                .findFirst()
-                .orElse(current.findFailure());
+        StopReason recordEnd = current.findEndReason(StopReason::endsRecord);
+        StopReason failure = recordEnd != null ? recordEnd : current.findFailure();
         long retainedFrom = Math.max(current.findRetainedFrom(), description.start());
         if (paused || frontier >= current.getSpanEnd()) {
             return;
         }
         if (failure != null) {
-            fail(new AustralisException(AustralisException.Code.CONFLICT, failure));
+            fail(
+                    failure.isDrop()
+                            ? new QueryDroppedException(failure.message(), failure.isCompleteDrop())
+                            : new AustralisException(AustralisException.Code.CONFLICT, failure.message()));
         } else if (retainedFrom > frontier && current.isNextSpanLost()) {
             fail(new AustralisException(
                     AustralisException.Code.NOT_FOUND,

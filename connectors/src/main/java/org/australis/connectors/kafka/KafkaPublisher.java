@@ -16,8 +16,8 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
+import org.australis.client.subscriber.QueryDroppedException;
 import org.australis.client.subscriber.QueryEvent;
-import org.australis.client.subscriber.QuerySubscription;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -112,10 +112,7 @@ public final class KafkaPublisher {
     private void publishUntilDrop(KafkaProducer<byte[], byte[]> producer, EventEncoder encoder) {
         try {
             publishEvents(producer, encoder);
-        } catch (AustralisException exception) {
-            if (!QuerySubscription.isEndOfDroppedRecord(exception)) {
-                throw exception;
-            }
+        } catch (QueryDroppedException exception) {
             QueryDescription query = client.describeQuery(output.query());
             if (query.firstId() != stateTopic.getFirstId()) {
                 throw exception;
@@ -124,14 +121,10 @@ public final class KafkaPublisher {
             if (!records.isEmpty()) {
                 commitRecords(producer, records, encoder.saveState(), false);
             }
-            if (!isCompleteDrop(String.valueOf(exception.getMessage()), output.query())) {
+            if (!exception.isRecordComplete()) {
                 throw exception;
             }
         }
-    }
-
-    static boolean isCompleteDrop(String errorMessage, String query) {
-        return errorMessage.endsWith("query " + query + " was dropped");
     }
 
     /** A transaction ends before each wait for an event, since consumers cannot read past an open one. */

@@ -3,6 +3,7 @@ package org.australis.dataflow.exchange;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
@@ -14,6 +15,7 @@ import org.australis.dataflow.feed.FeedRequest;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.transport.Endpoint;
@@ -241,8 +243,8 @@ public final class FeedReceiver {
     }
 
     /** Returns the reason if every replica has failed and their stable output has been received; otherwise null. */
-    public @Nullable String findFailure() {
-        String reason = null;
+    public @Nullable StopReason findFailure() {
+        StopReason reason = null;
         for (Upstream upstream : selector.getUpstreams()) {
             reason = upstream.getFailure();
             if (reason == null || upstream.getStableFrontier() > feed.getStableFrontier()) {
@@ -252,21 +254,19 @@ public final class FeedReceiver {
         return selector.isComplete() ? reason : null;
     }
 
-    /** Returns whether a replica has announced {@code reason}, and no replica is known to have further stable output. */
-    public boolean hasEndedWith(String reason) {
-        return selector.getUpstreams().stream().anyMatch(upstream -> reason.equals(upstream.getFailure()))
-                && selector.getUpstreams().stream()
-                        .allMatch(upstream -> upstream.getStableFrontier() <= feed.getStableFrontier());
-    }
-
-    /** Returns the reason that a replica of the last stage announces only if it has a dropped query's record up to its final end. */
-    public static String describeCompleteDrop(String queryName) {
-        return "query " + queryName + " was dropped";
-    }
-
-    /** As {@link #describeCompleteDrop}, for a record that ends at an earlier failure. */
-    public static String describeDropAfterFailure(String queryName) {
-        return "the record ends at the failure of query " + queryName + ", after which it was dropped";
+    /** Returns a replica's reason that passes {@code filter}, unless some replica is known to have further stable output; otherwise null. */
+    public @Nullable StopReason findEndReason(Predicate<StopReason> filter) {
+        StopReason match = null;
+        for (Upstream upstream : selector.getUpstreams()) {
+            if (upstream.getStableFrontier() > feed.getStableFrontier()) {
+                return null;
+            }
+            StopReason reason = upstream.getFailure();
+            if (match == null && reason != null && filter.test(reason)) {
+                match = reason;
+            }
+        }
+        return match;
     }
 
     /** Returns the earliest time that the responsive replicas can serve, as far as their refusals have shown. */

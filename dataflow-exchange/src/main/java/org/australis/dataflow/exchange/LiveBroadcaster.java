@@ -15,6 +15,7 @@ import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.transport.Endpoint;
@@ -79,7 +80,7 @@ public final class LiveBroadcaster {
     private long liveFrontier;
     private boolean pushedLastStableSegment = true;
     private List<MissingInput> stalledOn = List.of();
-    private @Nullable String failure;
+    private @Nullable StopReason failure;
     private long replacementBoundary = Timestamps.END;
     private int absentWeight = FeedMessage.Progress.NO_SEGMENT;
     private boolean isBusy;
@@ -243,9 +244,9 @@ public final class LiveBroadcaster {
         }
     }
 
-    /** Declares why the producer has stopped or, with an empty reason, that it has not. */
-    public void announceFailure(String reason) {
-        if (!reason.equals(Objects.requireNonNullElse(failure, ""))) {
+    /** Declares why the producer has stopped or, with {@link StopReason#NONE}, that it has not. */
+    public void announceFailure(StopReason reason) {
+        if (!reason.equals(Objects.requireNonNullElse(failure, StopReason.NONE))) {
             failure = reason;
             scheduleProgress();
         }

@@ -8,6 +8,7 @@ import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.FeedRequest;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.transport.Endpoint;
@@ -54,7 +55,7 @@ final class Upstream implements SessionHandler {
     private long lastUnhealthyNanos = Long.MIN_VALUE / 2;
     private List<MissingInput> stalledOn = List.of();
     private List<MissingInput> lastMissing = List.of();
-    private @Nullable String failure;
+    private @Nullable StopReason failure;
 
     Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName, boolean isActive) {
         this.isActive = isActive;
@@ -171,7 +172,7 @@ final class Upstream implements SessionHandler {
     }
 
     @Nullable
-    String getFailure() {
+    StopReason getFailure() {
         return failure;
     }
 
@@ -275,7 +276,7 @@ final class Upstream implements SessionHandler {
                 receiver.acceptConfirmation(confirmation);
             }
             case FeedMessage.Replaced replaced -> receiver.recordSpanEnd(replaced.boundary());
-            case FeedMessage.Failed failed -> failure = failed.reason().isEmpty() ? null : failed.reason();
+            case FeedMessage.Failed failed -> failure = failed.reason().isNone() ? null : failed.reason();
             case FeedMessage unexpected -> throw reader.createError("unexpected " + unexpected + " on a live session");
         }
     }

@@ -76,8 +76,8 @@ public sealed interface FeedMessage {
      */
     record Damaged(long end, boolean isLost) implements FeedMessage {}
 
-    /** The producer has stopped or, with an empty reason, continues. Its stable output can still be fetched. */
-    record Failed(String reason) implements FeedMessage {}
+    /** The producer has stopped or, with {@link StopReason#NONE}, continues. Its stable output can still be fetched. */
+    record Failed(StopReason reason) implements FeedMessage {}
 
     /** The query has a later version, which produces the output from {@code boundary} on. */
     record Replaced(long boundary) implements FeedMessage {}
@@ -131,7 +131,8 @@ public sealed interface FeedMessage {
             }
             case Failed message -> {
                 writer.writeByte(4);
-                writer.writeString(message.reason());
+                writer.writeEnum(message.reason().kind());
+                writer.writeString(message.reason().message());
             }
         }
     }
@@ -151,7 +152,7 @@ public sealed interface FeedMessage {
                         reader.readBoolean());
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong(), reader.readBoolean());
-            case 4 -> new Failed(reader.readString());
+            case 4 -> new Failed(new StopReason(reader.readEnum(StopReason.Kind.values()), reader.readString()));
             case 5 -> new Replaced(reader.readLong());
             case 6 -> new Damaged(reader.readLong(), reader.readBoolean());
             case 7 -> new Confirm(readSpan(reader), reader.readLong());

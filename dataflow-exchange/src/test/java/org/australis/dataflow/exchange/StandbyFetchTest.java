@@ -13,6 +13,7 @@ import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.FeedRequest;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.testkit.SimulatedWorld;
 import org.australis.transport.Endpoint;
@@ -104,11 +105,12 @@ class StandbyFetchTest {
         startReceiver();
 
         second.broadcaster.announceStableFrontier(STABLE_FRONTIER);
-        List.of(first, second, third).forEach(replica -> replica.broadcaster.announceFailure("overflow"));
+        List.of(first, second, third)
+                .forEach(replica -> replica.broadcaster.announceFailure(StopReason.createFailure("overflow")));
         world.runFor(5 * SECOND);
 
         assertThat(feed.getStableFrontier()).isEqualTo(STABLE_FRONTIER);
-        assertThat(receiver.findFailure()).isEqualTo("overflow");
+        assertThat(receiver.findFailure()).isEqualTo(StopReason.createFailure("overflow"));
     }
 
     @Test

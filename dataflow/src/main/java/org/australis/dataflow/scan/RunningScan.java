@@ -17,6 +17,7 @@ import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.lane.Fragment;
 import org.australis.dataflow.lane.FragmentOutput;
@@ -264,7 +265,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
             failed = true;
             fragment.close();
             fragment.discardState();
-            broadcasters.forEach(broadcaster -> broadcaster.announceFailure(reason));
+            broadcasters.forEach(broadcaster -> broadcaster.announceFailure(StopReason.createFailure(reason)));
         } else {
             LOG.debug("Restarting a scan of query {}: {}", query.getEntry().name(), error.getMessage());
             close();

@@ -6,6 +6,7 @@ import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public interface StageOutput {
     boolean isStalled();
 
     /** Declares why all replicas of a producing stage have stopped, once the stable lane has read all of their output, or else null. */
-    void setProducerFailure(@Nullable String reason);
+    void setProducerFailure(@Nullable StopReason reason);
 
     /**
      * Reports at each poll that {@link StageRun#isInputTrimmedEverywhere}.

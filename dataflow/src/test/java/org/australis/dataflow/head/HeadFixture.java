@@ -30,6 +30,7 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.lane.StepResources;
 import org.australis.dataflow.lane.WorkMeter;
@@ -205,7 +206,7 @@ final class HeadFixture implements StageOutput {
     }
 
     @Override
-    public void setProducerFailure(@Nullable String reason) {}
+    public void setProducerFailure(@Nullable StopReason reason) {}
 
     @Override
     public void onInputLost(long ingestRetainedFrom) {}

@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.dataflow.feed.StopReason;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -68,7 +69,7 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
         }
         return RecordEndEntry.hasFailedBeforeDrop(snapshot, version)
                         || RecordEndEntry.hasIncompleteDrain(snapshot, version)
-                ? FeedReceiver.describeDropAfterFailure(version.resolveQueryName())
+                ? StopReason.createDrop(StopReason.Kind.DROPPED_AFTER_FAILURE, version.resolveQueryName()).message()
                 : "";
     }
 

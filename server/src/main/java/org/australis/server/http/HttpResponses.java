@@ -1,5 +1,7 @@
 package org.australis.server.http;
 
+import org.australis.client.subscriber.QueryDroppedException;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -14,11 +16,11 @@ import org.australis.core.wire.Json;
 public final class HttpResponses {
     public static final String JSON_TYPE = "application/json";
 
-    /** The JSON form of an error, in a response body and in an event stream. */
-    public record ErrorBody(String type, String code, String message) {
+    /** The JSON form of an error, in a response body and in an event stream. {@code dropped} marks the end of a dropped query's record. */
+    public record ErrorBody(String type, String code, String message, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropped) {
         public static ErrorBody of(AustralisException error) {
             return new ErrorBody(
-                    "error", error.code().name().toLowerCase(Locale.ROOT), String.valueOf(error.getMessage()));
+                    "error", error.code().name().toLowerCase(Locale.ROOT), String.valueOf(error.getMessage()), error instanceof QueryDroppedException);
         }
     }
 
