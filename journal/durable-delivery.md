@@ -30,7 +30,14 @@ Trusting the file after a reboot has a price: [N830](bugs/N830-undetected-rollba
 
 ## Cost
 
-MEASUREMENT
+Six nodes in three regions on four shared cores, 24 filter queries with two replicas, one segment per 100 ms, eight HTTP subscribers. Three alternating runs of 15 s.
+
+| | Before | After |
+|---|---|---|
+| Fsyncs per second, all nodes | 78, 80, 78 | 99, 101, 102 |
+| Stable latency, 99th percentile, ms | 149, 151, 155 | 149, 171, 192 |
+| Median, ms | 40, 48, 133 | 129, 52, 96 |
+| Tentative rows | 0 | 0 |
 
 ## Tests
 

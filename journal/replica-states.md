@@ -10,6 +10,8 @@
 - `ReplicaState` has one type per state and the table of transitions. `StopRule` decides from the catalog and changes nothing. `ReplicaLifecycle` makes every transition.
 - A peer's state that waits for its save is not a state. It would have doubled `Stopped` and `Failed`, so `CheckpointWriter` holds it.
 
+`StopReason` carries the kind of a stop to the subscribers, which had compared the end of its message. A repair stores its version in `QueryEntry.repair`; only the decoding of an earlier catalog reads it from the name.
+
 ## Evidence
 
 | Step | Seeds | Trace hashes |

@@ -1,11 +1,11 @@
 package org.australis.simulation;
 
-import org.australis.client.subscriber.QueryDroppedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
+import org.australis.client.subscriber.QueryDroppedException;
 import org.australis.simulation.workload.Row;
 import org.junit.jupiter.api.Test;
 
@@ -24,8 +24,14 @@ class FailedRecordEndTest extends FailingQueryFixture {
         assertThat(fetchRecordFailure()).isEqualTo(DROP_AFTER_FAILURE);
         script.world.runFor(SECOND);
         assertRecordEndsAfter(rows, DROP_AFTER_FAILURE);
-        script.restartNodes(); assertRecordEndsAfter(rows, DROP_AFTER_FAILURE); RecordReader reader = script.subscribe("q", BEGINNING); script.world.runFor(3 * SECOND);
-assertThat(reader.findError()).isInstanceOfSatisfying(QueryDroppedException.class, error -> assertThat(error.isRecordComplete()).isFalse());
+        script.restartNodes();
+        assertRecordEndsAfter(rows, DROP_AFTER_FAILURE);
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(3 * SECOND);
+        assertThat(reader.findError())
+                .isInstanceOfSatisfying(
+                        QueryDroppedException.class,
+                        error -> assertThat(error.isRecordComplete()).isFalse());
         assertThat(fetchRecordFailure()).isEqualTo(DROP_AFTER_FAILURE);
     }
 
@@ -57,7 +63,11 @@ assertThat(reader.findError()).isInstanceOfSatisfying(QueryDroppedException.clas
         sendSeconds(15);
 
         assertThat(reader.getFailure()).isEqualTo("query q was dropped");
-        assertThat(reader.findError()).isInstanceOfSatisfying(QueryDroppedException.class, error -> assertThat(error.isRecordComplete()).isTrue());assertThat(fetchRecordFailure()).isEmpty();
+        assertThat(reader.findError())
+                .isInstanceOfSatisfying(
+                        QueryDroppedException.class,
+                        error -> assertThat(error.isRecordComplete()).isTrue());
+        assertThat(fetchRecordFailure()).isEmpty();
     }
 
     @Test

@@ -1,10 +1,10 @@
 package org.australis.simulation;
 
-import org.australis.client.subscriber.QueryDroppedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import org.australis.client.subscriber.QueryDroppedException;
 import org.junit.jupiter.api.Test;
 
 /** All replicas lose the record of a query that has just been dropped, and its input is trimmed. */
@@ -21,6 +21,9 @@ class LostDrainTest extends FailingQueryFixture {
 
         assertThat(reader.getFrontier()).isLessThan(nextSecond * SECOND);
         assertThat(reader.getFailure()).contains("failed at the end of its record");
-assertThat(reader.findError()).isInstanceOfSatisfying(QueryDroppedException.class, error -> assertThat(error.isRecordComplete()).isFalse());
+        assertThat(reader.findError())
+                .isInstanceOfSatisfying(
+                        QueryDroppedException.class,
+                        error -> assertThat(error.isRecordComplete()).isFalse());
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.simulation;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 import org.australis.transport.Endpoint;
 import org.australis.transport.SubscriberMemory;
+import org.jspecify.annotations.Nullable;
 
 /** A subscription that is outside the invariants, because it is expected to fail or to begin late. */
 final class RecordReader implements QueryListener {
@@ -82,7 +82,8 @@ final class RecordReader implements QueryListener {
     }
 
     @Override
-    public void onFailure(AustralisException failure) { error = failure;
+    public void onFailure(AustralisException failure) {
+        error = failure;
     }
 
     List<Row> getStableRows() {
@@ -104,9 +105,13 @@ final class RecordReader implements QueryListener {
     }
 
     String getFailure() {
-        return error == null ? "" : String.valueOf(error.getMessage()); }
+        return error == null ? "" : String.valueOf(error.getMessage());
+    }
 
-@Nullable AustralisException findError() { return error; }
+    @Nullable
+    AustralisException findError() {
+        return error;
+    }
 
     long getFrom() {
         return from;

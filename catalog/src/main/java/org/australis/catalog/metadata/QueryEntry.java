@@ -1,5 +1,6 @@
 package org.australis.catalog.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
  * @param dropped whether the query has been dropped without PURGE, so that only its record is served
  * @param span the part of the record that this version of the query produces
+ * @param repair null unless this entry is in no record, and only computes a span for the replicas of another version
  */
 public record QueryEntry(
         long id,
@@ -29,10 +31,22 @@ public record QueryEntry(
         boolean dropped,
         List<ScanAssignment> scans,
         List<StageAssignment> stages,
-        VersionSpan span) {
+        VersionSpan span,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Repair repair) {
     public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
 
     private static final String REPAIR_MARKER = "@repair-";
+
+    /** {@code versionId} is the version whose replicas fetch the output of a repair. */
+    public record Repair(long versionId) {}
+
+    public QueryEntry {
+        // Catalog formats before 6 have the version only in the name.
+        int markerIndex = name.indexOf(REPAIR_MARKER);
+        if (repair == null && markerIndex >= 0) {
+            repair = new Repair(Long.parseLong(name, markerIndex + REPAIR_MARKER.length(), name.lastIndexOf('-'), 10));
+        }
+    }
 
     /** Creates the first version of a query. */
     public QueryEntry(
@@ -59,7 +73,8 @@ public record QueryEntry(
                 dropped,
                 scans,
                 stages,
-                VersionSpan.UNLIMITED);
+                VersionSpan.UNLIMITED,
+                null);
     }
 
     /** Returns the replaced versions of this query, oldest first, and then this one. */
@@ -85,12 +100,12 @@ public record QueryEntry(
                 dropped,
                 scans,
                 stages,
-                new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary, span.isRecomputed()));
+                new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary, span.isRecomputed()),
+                repair);
     }
 
-    /** Returns whether this entry is in no record, and only computes a lost span for the replicas of another version. */
     public boolean isRepair() {
-        return name.contains(REPAIR_MARKER);
+        return repair != null;
     }
 
     /** Returns whether this repair continues a failed version with other SQL. Nothing else can compute its span, so it is kept. */
@@ -100,16 +115,15 @@ public record QueryEntry(
 
     /** Returns the entries that compute lost spans of this version's record. */
     public List<QueryEntry> listRepairs(CatalogSnapshot snapshot) {
-        String marker = REPAIR_MARKER + id + "-";
         return snapshot.list(KIND).stream()
-                .filter(entry -> entry.name.contains(marker))
+                .filter(entry -> entry.repair != null && entry.repair.versionId() == id)
                 .toList();
     }
 
     /** Returns the repairs that continue this version, and have not reached the end of its span. */
     public List<QueryEntry> listUnfinishedContinuations(CatalogSnapshot snapshot) {
         return listRepairs(snapshot).stream()
-                .filter(repair -> repair.continuesFailedVersion() && !repair.dropped)
+                .filter(entry -> entry.continuesFailedVersion() && !entry.dropped)
                 .toList();
     }
 
@@ -131,11 +145,6 @@ public record QueryEntry(
 
     public String formatRepairName(long repairId) {
         return resolveQueryName() + REPAIR_MARKER + id + "-" + repairId;
-    }
-
-    /** Returns the id of the version that this repair belongs to. */
-    long parseRepairedVersionId() {
-        return Long.parseLong(name, name.indexOf(REPAIR_MARKER) + REPAIR_MARKER.length(), name.lastIndexOf('-'), 10);
     }
 
     /** Returns the time from which subscribers read the last stage. */
@@ -176,22 +185,59 @@ public record QueryEntry(
                 dropped,
                 nextScans,
                 stages,
-                span);
+                span,
+                repair);
     }
 
     public QueryEntry withStart(long newStart) {
         return new QueryEntry(
-                id, name, sql, plan, keyColumns, newStart, maxDelayNanos, retentionNanos, dropped, scans, stages, span);
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                newStart,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                scans,
+                stages,
+                span,
+                repair);
     }
 
     public QueryEntry withSpan(VersionSpan newSpan) {
         return new QueryEntry(
-                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, scans, stages, newSpan);
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                scans,
+                stages,
+                newSpan,
+                repair);
     }
 
     public QueryEntry markDropped() {
         return new QueryEntry(
-                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, true, scans, stages, span);
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                true,
+                scans,
+                stages,
+                span,
+                repair);
     }
 
     public List<String> listReplicas(int stage, int partition) {
@@ -217,7 +263,8 @@ public record QueryEntry(
                 dropped,
                 scans,
                 nextStages,
-                span);
+                span,
+                repair);
     }
 
     /** Returns the replicas of the last stage. */

@@ -85,8 +85,8 @@ public record QueryStreams(List<Scan> scans) {
 
     /** Returns the names that pass {@link #createNameFilter}, or null if every name does. */
     public static @Nullable Set<String> findEligibleNames(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
-        RecordEndEntry recordEnd = query.isRepair() && !query.continuesFailedVersion()
-                ? RecordEndEntry.findByVersionId(snapshot, query.parseRepairedVersionId())
+        RecordEndEntry recordEnd = query.repair() != null && !query.continuesFailedVersion()
+                ? RecordEndEntry.findByVersionId(snapshot, query.repair().versionId())
                 : null;
         if (recordEnd == null) {
             return null;

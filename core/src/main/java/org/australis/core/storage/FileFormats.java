@@ -6,9 +6,9 @@ import org.australis.core.io.Storage;
 
 /** Every stored format. A node refuses to start on a file whose format is not in {@link #ALL}. */
 public final class FileFormats {
-    public static final FileFormat CATALOG_COPY = new FileFormat("ACAT", 5, 3);
+    public static final FileFormat CATALOG_COPY = new FileFormat("ACAT", 6, 3);
 
-    public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 5, 3);
+    public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 6, 3);
 
     /** In version 2, the record of an entry begins with its log index, and in version 3 also with the term before it. */
     public static final FileFormat INGEST_LOG = new FileFormat("AILG", 3, 1);

@@ -147,7 +147,8 @@ public final class QueryRecoverer {
                 false,
                 version.scans(),
                 removeAddedReplicas(draft.getSnapshot(), version).stages(),
-                new VersionSpan("", Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END, true));
+                new VersionSpan("", Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END, true),
+                null);
     }
 
     /** Returns the version without the extra replicas of its unfinished replacements. */

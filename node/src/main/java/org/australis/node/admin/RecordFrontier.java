@@ -1,6 +1,5 @@
 package org.australis.node.admin;
 
-import org.australis.dataflow.feed.StopReason;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +14,7 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
@@ -69,7 +68,8 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
         }
         return RecordEndEntry.hasFailedBeforeDrop(snapshot, version)
                         || RecordEndEntry.hasIncompleteDrain(snapshot, version)
-                ? StopReason.createDrop(StopReason.Kind.DROPPED_AFTER_FAILURE, version.resolveQueryName()).message()
+                ? StopReason.createDrop(StopReason.Kind.DROPPED_AFTER_FAILURE, version.resolveQueryName())
+                        .message()
                 : "";
     }
 

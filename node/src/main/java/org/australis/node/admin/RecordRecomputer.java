@@ -122,11 +122,8 @@ public final class RecordRecomputer implements LostRecordHandler {
                 version.scans(),
                 stages,
                 new VersionSpan(
-                        "",
-                        VersionPlanner.computeInputFrom(version.plan(), span.from()),
-                        span.from(),
-                        span.to(),
-                        true));
+                        "", VersionPlanner.computeInputFrom(version.plan(), span.from()), span.from(), span.to(), true),
+                new QueryEntry.Repair(version.id()));
         draft.putCompanionEntry(QueryEntry.KIND, repair.name(), repair);
         LOG.warn("Recomputing {} of query {}, of which no replica has an intact copy", span, version.name());
     }

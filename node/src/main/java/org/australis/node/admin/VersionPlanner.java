@@ -64,7 +64,8 @@ final class VersionPlanner {
                                 inputFrom,
                                 boundary,
                                 Timestamps.END,
-                                candidate.span().isRecomputed())));
+                                candidate.span().isRecomputed()),
+                        null));
         // A recomputation runs the stored plan, which is checked again if it may be outdated.
         if (!candidate.span().isRecomputed() || draft.isPlanCurrent(oldVersion)) {
             draft.markPlanCurrent(candidate);
@@ -109,7 +110,8 @@ final class VersionPlanner {
                 false,
                 candidate.scans(),
                 candidate.stages(),
-                new VersionSpan("", computeInputFrom(plan, from), from, span.to(), false));
+                new VersionSpan("", computeInputFrom(plan, from), from, span.to(), false),
+                new QueryEntry.Repair(version.id()));
         draft.putCompanionEntry(QueryEntry.KIND, continuation.name(), continuation);
     }
 

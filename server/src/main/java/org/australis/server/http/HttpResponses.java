@@ -1,6 +1,5 @@
 package org.australis.server.http;
 
-import org.australis.client.subscriber.QueryDroppedException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -9,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.Locale;
+import org.australis.client.subscriber.QueryDroppedException;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
 
@@ -17,10 +17,17 @@ public final class HttpResponses {
     public static final String JSON_TYPE = "application/json";
 
     /** The JSON form of an error, in a response body and in an event stream. {@code dropped} marks the end of a dropped query's record. */
-    public record ErrorBody(String type, String code, String message, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropped) {
+    public record ErrorBody(
+            String type,
+            String code,
+            String message,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropped) {
         public static ErrorBody of(AustralisException error) {
             return new ErrorBody(
-                    "error", error.code().name().toLowerCase(Locale.ROOT), String.valueOf(error.getMessage()), error instanceof QueryDroppedException);
+                    "error",
+                    error.code().name().toLowerCase(Locale.ROOT),
+                    String.valueOf(error.getMessage()),
+                    error instanceof QueryDroppedException);
         }
     }
 
