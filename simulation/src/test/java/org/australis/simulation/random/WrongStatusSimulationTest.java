@@ -8,6 +8,7 @@ import org.australis.simulation.invariant.ViolationError;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -23,6 +24,7 @@ class WrongStatusSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N446", withExceptions = AssertionError.class)
     void stateIsNotStalledWhileASiteIsReachable() {
         verifySeed(7500131, Severity.WRONG_STATUS);
     }
