@@ -22,7 +22,18 @@ HEALING_TICK = 100
 END_TICK = 240
 MAX_DELAY_TICKS = 13
 MAX_REBUILD_TICKS = 30
+MAX_LANES_PER_HEAD = 8
 MAX_SEED_COUNT_PER_BUG = 3000
+
+# The search for a rare counterexample begins at the seed that last had one.
+FIRST_SEEDS = {
+    Bug.REQUEST_ONLY_WITHOUT_STATE: 202,
+    Bug.OMISSION_IGNORES_HEAD: 144,
+    Bug.CHECKPOINT_PASSES_FORK: 85,
+    Bug.SCAN_OUTPUT_BYPASSES_STAGES: 77,
+    Bug.ROLE_ONLY_WITHOUT_HEAD: 144,
+    Bug.DELETE_ANCESTOR_OUTPUT: 85,
+}
 
 
 class Profile(Enum):
@@ -35,12 +46,13 @@ class Profile(Enum):
 
 @dataclass(frozen=True)
 class Fault:
-    """The dead replicas restart at `end`."""
+    """The dead replicas restart at `end`, or resume as after a pause."""
 
     start: int
     end: int
     cut_links: frozenset[frozenset[str]] = frozenset()
     dead_replicas: frozenset[str] = frozenset()
+    restarts: bool = True
 
 
 def list_cut_links(side: list[str]) -> frozenset[frozenset[str]]:
@@ -64,11 +76,18 @@ def draw_fault(generator: random.Random, profile: Profile) -> Fault:
         case "restart":
             return Fault(start, start, dead_replicas=frozenset(generator.sample(REPLICA_NAMES, 2)))
         case "death":
-            return Fault(start, end, dead_replicas=frozenset(generator.sample(REPLICA_NAMES, generator.randint(1, 4))))
+            names = frozenset(generator.sample(REPLICA_NAMES, generator.randint(1, 4)))
+            return Fault(start, end, dead_replicas=names, restarts=generator.random() < 0.7)
         case "split":
             return Fault(start, end, list_cut_links(generator.sample(PROCESS_NAMES, generator.randint(1, 6))))
         case _:
-            return Fault(start, end, frozenset(frozenset(pair) for pair in itertools.combinations(PROCESS_NAMES, 2) if generator.random() < 0.35))
+            return Fault(
+                start,
+                end,
+                frozenset(
+                    frozenset(pair) for pair in itertools.combinations(PROCESS_NAMES, 2) if generator.random() < 0.35
+                ),
+            )
 
 
 class Run:
@@ -80,10 +99,13 @@ class Run:
         self.faults = [draw_fault(generator, self.profile) for _ in range(generator.randint(1, 5))]
         self.cut_links: set[frozenset[str]] = set()
         self.dead_replicas: set[str] = set()
-        self.replicas = [Replica(fragment, chain, generator.randint(2, 4), self.is_linked, bug) for fragment in PRODUCERS for chain in CHAINS]
+        self.replicas = [
+            Replica(fragment, chain, generator.randint(2, 4), self.is_linked, bug)
+            for fragment in PRODUCERS
+            for chain in CHAINS
+        ]
         self.versions_by_tick: defaultdict[int, set[tuple[frozenset[str], frozenset[str]]]] = defaultdict(set)
         self.last_fault_ticks: dict[str | frozenset[str], int] = {}  # By replica or link.
-        self.max_lane_count = 0
 
     def is_linked(self, first: str, second: str) -> bool:
         return frozenset((first, second)) not in self.cut_links and self.dead_replicas.isdisjoint((first, second))
@@ -107,15 +129,18 @@ class Run:
         active_faults = [fault for fault in self.faults if fault.start <= now < fault.end]
         self.cut_links = {link for fault in active_faults for link in fault.cut_links}
         self.dead_replicas = {name for fault in active_faults for name in fault.dead_replicas}
-        self.last_fault_ticks.update((key, now) for key in (*self.cut_links, *self.dead_replicas))
-        for replica in self.replicas:
-            if any(fault.end == now and replica.name in fault.dead_replicas for fault in self.faults):
-                replica.restart_process()
-                self.last_fault_ticks[replica.name] = now
+        self.last_fault_ticks.update((key, now) for key in self.cut_links | self.dead_replicas)
 
     def run_replica(self, replica: Replica, now: int) -> None:
+        """The consumers have run first, so they have read the last state of a returning replica, like a delayed
+        message.
+        """
+        if any(fault.end == now and fault.restarts and replica.name in fault.dead_replicas for fault in self.faults):
+            replica.restart_process()
+            self.last_fault_ticks[replica.name] = now
         replica.run_tick(now, [peer for peer in self.replicas if self.is_linked(replica.name, peer.name)])
-        self.max_lane_count = max(self.max_lane_count, len(replica.own_lanes))
+        if len(replica.own_lanes) > MAX_LANES_PER_HEAD:
+            raise ViolationError("convergence", f"{replica.name} has {len(replica.own_lanes)} lanes in tick {now}")
         if replica.fragment == "output" and self.is_linked(replica.name, SUBSCRIBER):
             for tick, sites, omitted_fragments in replica.emitted_steps:
                 self.versions_by_tick[tick].add((sites, omitted_fragments))
@@ -123,61 +148,80 @@ class Run:
 
     def check_history(self, replica: Replica, now: int) -> None:
         """An outage of sites costs no stage its state, and a stage that restarts rebuilds its lanes."""
-        if self.profile == Profile.SITE_OUTAGES and replica.fragment == "scan" and any(lane.starts_empty for lane in replica.own_lanes):
+        if (
+            self.profile == Profile.SITE_OUTAGES
+            and replica.fragment == "scan"
+            and any(lane.starts_empty for lane in replica.own_lanes)
+        ):
             raise ViolationError("history", f"{replica.name} has a lane from empty state in tick {now}")
-        if self.profile == Profile.SITE_OUTAGES_AND_RESTARTS and all(self.last_fault_ticks.get(name, 0) < now - MAX_REBUILD_TICKS for name in REPLICA_NAMES):
+        if self.profile == Profile.SITE_OUTAGES_AND_RESTARTS and all(
+            self.last_fault_ticks.get(name, 0) < now - MAX_REBUILD_TICKS for name in REPLICA_NAMES
+        ):
             for status in replica.statuses.values():
                 for lane in status.lanes:
                     cursor = len(replica.states[lane].history) if lane in replica.states else 0
-                    if not lane.starts_empty and lane.root_creation_time < now - MAX_REBUILD_TICKS and cursor < status.frontier:
+                    if (
+                        not lane.starts_empty
+                        and lane.root_creation_time < now - MAX_REBUILD_TICKS
+                        and cursor < status.frontier
+                    ):
                         raise ViolationError("history", f"{replica.name} has not rebuilt a lane by tick {now}")
 
     def check_freshness(self, tick: int) -> None:
         for sites, omitted_fragments in self.list_required_versions(tick):
-            if sites and not any(sites <= read and omitted <= omitted_fragments for read, omitted in self.versions_by_tick[tick]):
-                raise ViolationError("freshness", f"tick {tick} has no version with {sorted(sites)} that omits only {sorted(omitted_fragments)}")
+            if sites and not any(
+                sites <= read and omitted <= omitted_fragments for read, omitted in self.versions_by_tick[tick]
+            ):
+                raise ViolationError(
+                    "freshness",
+                    f"tick {tick} has no version with {sorted(sites)} that omits only {sorted(omitted_fragments)}",
+                )
 
     def list_required_versions(self, tick: int) -> Iterator[tuple[frozenset[str], frozenset[str]]]:
         """Yield the sites and the omitted fragments of each path to the subscriber that has worked since `tick`."""
 
         def has_path(first: str, fragment: str, last: str) -> bool:
-            return any(self.was_linked_since(first, f"{fragment}_{chain}", tick) and self.was_linked_since(f"{fragment}_{chain}", last, tick) for chain in CHAINS)
+            return any(
+                self.was_linked_since(first, f"{fragment}_{chain}", tick)
+                and self.was_linked_since(f"{fragment}_{chain}", last, tick)
+                for chain in CHAINS
+            )
 
         for join in (f"join_{chain}" for chain in CHAINS if has_path(f"join_{chain}", "output", SUBSCRIBER)):
             if self.was_linked_since(join, NOTICES, tick):
                 yield frozenset({NOTICES}), frozenset(PRODUCERS["join"])
             for head in (f"scan_{chain}" for chain in CHAINS):
-                omitted_fragments = frozenset(fragment for fragment in PRODUCERS["join"] if not has_path(head, fragment, join))
+                omitted_fragments = frozenset(
+                    fragment for fragment in PRODUCERS["join"] if not has_path(head, fragment, join)
+                )
                 if len(omitted_fragments) < len(PRODUCERS["join"]):
-                    yield frozenset(site for site in SITES if self.was_linked_since(head, site, tick)), omitted_fragments
+                    yield (
+                        frozenset(site for site in SITES if self.was_linked_since(head, site, tick)),
+                        omitted_fragments,
+                    )
 
     def has_converged(self, now: int) -> bool:
         return all(replica.stable_frontier > now - len(PRODUCERS) and not replica.outputs for replica in self.replicas)
 
 
-def find_counterexample(bug: Bug | None, seed_count: int) -> tuple[str | None, int]:
-    """Return the first violation, and the most lanes that one head had at once."""
-    max_lane_count = 0
-    for seed in range(seed_count):
-        run = Run(seed, bug)
+def find_counterexample(bug: Bug | None, seeds: range) -> str | None:
+    for seed in seeds:
         try:
-            run.run_ticks()
+            Run(seed, bug).run_ticks()
         except ViolationError as violation:
-            return f"seed {seed} violates {violation.args[0]}: {violation.args[1]}", max_lane_count
-        max_lane_count = max(max_lane_count, run.max_lane_count)
-    return None, max_lane_count
+            return f"seed {seed} violates {violation.args[0]}: {violation.args[1]}"
+    return None
 
 
 def main() -> int:
     seed_count = int(sys.argv[1])
-    violation, max_lane_count = find_counterexample(None, seed_count)
-    if violation:
+    if violation := find_counterexample(None, range(seed_count)):
         print(f"FAILED   later_stages bug=none: {violation}")
         return 1
-    print(f"holds    later_stages bug=none: {seed_count} seeds, at most {max_lane_count} lanes per head")
+    print(f"holds    later_stages bug=none: {seed_count} seeds")
     exit_status = 0
     for bug in Bug:
-        violation, _ = find_counterexample(bug, MAX_SEED_COUNT_PER_BUG)
+        violation = find_counterexample(bug, range(FIRST_SEEDS.get(bug, 0), MAX_SEED_COUNT_PER_BUG))
         print(f"{'rejected' if violation else 'FAILED  '} later_stages bug={bug.name}: {violation}")
         exit_status |= violation is None
     return exit_status

@@ -1,8 +1,10 @@
-"""A model of lanes across the stages of one query. README.md lists the abstractions; check_later_stages.py injects the faults.
+"""A model of lanes across the stages of one query. README.md lists the abstractions; check_later_stages.py injects the
+faults.
 
-The plan is scan -> {left, right} -> join -> output. `left` and `right` are the partitions of one stage, and `join` also reads the table
-of notices. Time is in ticks. In each tick a replica reads the previous tick's state of its linked producers, which stands for both
-pushes and fetches. Every lookback is unbounded, so a row and an operator's state are the whole history of what their lane has read.
+The plan is scan -> {left, right} -> join -> output. `left` and `right` are the partitions of one stage, and `join` also
+reads the table of notices. Time is in ticks. In each tick a replica reads the previous tick's state of its linked
+producers, which stands for both pushes and fetches. Every lookback is unbounded, so a row and an operator's state are
+the whole history of what their lane has read.
 """
 
 from __future__ import annotations
@@ -48,7 +50,8 @@ class ViolationError(Exception):
 
 @dataclass(frozen=True)
 class Lane:
-    """Continues `parent` at `start`. Without a parent, it continues the stable lane, or empty state if `starts_empty`."""
+    """Continues `parent` at `start`. Without a parent, it continues the stable lane, or empty state if `starts_empty`.
+    """
 
     lane_id: tuple[str, int, int]
     parent: Lane | None = field(compare=False)
@@ -78,6 +81,7 @@ class Route:
 class HeadStatus:
     """Every stage forwards it. `frontier` is that of the head's foremost lane."""
 
+    send_time: int
     stable_frontier: int
     frontier: int
     present_sites: frozenset[str]
@@ -92,7 +96,11 @@ class LaneRequest:
     min_creation_time: int
 
     def is_satisfied_by(self, lane: Lane) -> bool:
-        return lane.starts_empty and lane.omitted_fragments == self.route.omitted_fragments and lane.root_creation_time >= self.min_creation_time
+        return (
+            lane.starts_empty
+            and lane.omitted_fragments == self.route.omitted_fragments
+            and lane.root_creation_time >= self.min_creation_time
+        )
 
 
 @dataclass(frozen=True)
@@ -104,7 +112,9 @@ class State:
 class Replica:
     """One replica of a fragment. Only its two checkpoints and `incarnation` survive a restart."""
 
-    def __init__(self, fragment: str, chain: str, replay_rate: int, is_linked: Callable[[str, str], bool], bug: Bug | None) -> None:
+    def __init__(
+        self, fragment: str, chain: str, replay_rate: int, is_linked: Callable[[str, str], bool], bug: Bug | None
+    ) -> None:
         self.name = f"{fragment}_{chain}"
         self.fragment = fragment
         self.chain = chain
@@ -135,7 +145,11 @@ class Replica:
             producers = [peer for peer in producers if peer.chain == self.chain]
         self.emitted_steps = []
         self.statuses = self.collect_statuses(producers)
-        self.demands = list(dict.fromkeys(demand for peer in peers if self.fragment in PRODUCERS[peer.fragment] for demand in peer.demands))
+        self.demands = list(
+            dict.fromkeys(
+                demand for peer in peers if self.fragment in PRODUCERS[peer.fragment] for demand in peer.demands
+            )
+        )
         self.advance_stable_lane(now, producers)
         self.follow_lanes(producers)
         self.add_own_demands()
@@ -148,8 +162,12 @@ class Replica:
         """A producer counts as unreachable for each head whose status it does not forward."""
         entries = [(peer.fragment, route, status) for peer in producers for route, status in peer.statuses.items()]
         statuses = {}
-        for _, route, status in entries:
-            carriers = {fragment for fragment, other, _ in entries if other.head == route.head or self.bug == Bug.OMISSION_IGNORES_HEAD}
+        for _, route, status in sorted(entries, key=lambda entry: entry[2].send_time):
+            carriers = {
+                fragment
+                for fragment, other, _ in entries
+                if other.head == route.head or self.bug == Bug.OMISSION_IGNORES_HEAD
+            }
             statuses[Route(route.head, route.omitted_fragments.union(PRODUCERS[self.fragment]) - carriers)] = status
         return statuses
 
@@ -159,7 +177,9 @@ class Replica:
     def advance_stable_lane(self, now: int, producers: list[Replica]) -> None:
         limit = min(now, self.stable_frontier + self.replay_rate)
         for fragment in PRODUCERS[self.fragment]:
-            limit = min(limit, max((peer.stable_frontier for peer in producers if peer.fragment == fragment), default=0))
+            limit = min(
+                limit, max((peer.stable_frontier for peer in producers if peer.fragment == fragment), default=0)
+            )
         if self.fragment == "scan" and self.list_linked_sites() != SITES:
             return
         needs_replay_job = self.fragment == "join" and self.stable_frontier < now - HORIZON_TICKS
@@ -169,7 +189,9 @@ class Replica:
         self.stable_frontier = max(self.stable_frontier, limit)
 
     def follow_lanes(self, producers: list[Replica]) -> None:
-        """Run every lane of every head, even one that the stable lane has passed: a consumer may lack another producer's stable output."""
+        """Run every lane of every head, even one that the stable lane has passed: a consumer may lack another
+        producer's stable output.
+        """
         lanes = [
             lane
             for status in self.statuses.values()
@@ -197,10 +219,19 @@ class Replica:
     def try_step(self, lane: Lane, producers: list[Replica]) -> bool:
         state = self.states[lane]
         tick = len(state.history)
-        if self.bug == Bug.SCAN_OUTPUT_BYPASSES_STAGES and self.fragment == "join" and not self.is_linked(self.name, lane.lane_id[0]):
+        if (
+            self.bug == Bug.SCAN_OUTPUT_BYPASSES_STAGES
+            and self.fragment == "join"
+            and not self.is_linked(self.name, lane.lane_id[0])
+        ):
             return False
         fragments = frozenset(PRODUCERS[self.fragment]) - lane.omitted_fragments
-        inputs = {peer.fragment: history for peer in producers if peer.fragment in fragments for history in peer.find_output(lane, tick)}
+        inputs = {
+            peer.fragment: history
+            for peer in producers
+            if peer.fragment in fragments
+            for history in peer.find_output(lane, tick)
+        }
         if set(inputs) != fragments:
             return False
         history = next(iter(inputs.values()))
@@ -218,23 +249,33 @@ class Replica:
         tick = len(state.history) - 1
         if state.read_fragments & lane.omitted_fragments:
             # For every subset of the input, that producer's open windows would have had further rows.
-            raise ViolationError("truth", f"{self.name} has read a prefix of an omitted fragment's output in tick {tick}")
+            raise ViolationError(
+                "truth", f"{self.name} has read a prefix of an omitted fragment's output in tick {tick}"
+            )
         self.states[lane] = state
         self.outputs.setdefault(lane.find_owner(tick), {})[tick] = state.history
         self.emitted_steps.append((tick, state.history[-1], lane.omitted_fragments))
 
     def add_own_demands(self) -> None:
-        """For each route that the stable lane is behind, keep the current lane with the longest history, or else request one."""
+        """For each route that the stable lane is behind, keep the current lane with the longest history, or else
+        request one.
+        """
         previous_requests, self.own_requests = self.own_requests, {}
         for route, status in self.statuses.items():
             if self.stable_frontier >= status.frontier:
                 continue
-            lanes = [lane for lane in status.lanes if lane in self.states and lane.omitted_fragments == route.omitted_fragments]
+            lanes = [
+                lane
+                for lane in status.lanes
+                if lane in self.states and lane.omitted_fragments == route.omitted_fragments
+            ]
             due_frontier = status.frontier - STAGE_SLACK_TICKS
             current_lanes = [lane for lane in lanes if len(self.states[lane].history) >= due_frontier]
             if current_lanes:
                 self.demands.append(min(current_lanes, key=lambda lane: (lane.starts_empty, lane.root_creation_time)))
-            elif self.stable_frontier < due_frontier and (self.bug != Bug.REQUEST_ONLY_WITHOUT_STATE or route.omitted_fragments or (status.lanes and not lanes)):
+            elif self.stable_frontier < due_frontier and (
+                self.bug != Bug.REQUEST_ONLY_WITHOUT_STATE or route.omitted_fragments or (status.lanes and not lanes)
+            ):
                 self.own_requests[route] = previous_requests.get(route, LaneRequest(route, status.frontier))
                 self.demands.append(self.own_requests[route])
 
@@ -256,23 +297,36 @@ class Replica:
         for index, lane in enumerate(self.own_lanes):
             state = self.states[lane]
             if len(state.history) > lane.start and not state.history[-1] <= sites:
-                self.own_lanes[index] = replace(lane, lane_id=self.allocate_lane_id(), parent=lane, start=len(state.history))
+                self.own_lanes[index] = replace(
+                    lane, lane_id=self.allocate_lane_id(), parent=lane, start=len(state.history)
+                )
             for tick in range(len(state.history), now):
                 state = replace(state, history=(*state.history, sites if tick >= now - HORIZON_TICKS else NO_SITES))
                 self.record_step(self.own_lanes[index], state)
         frontier = now if self.own_lanes else self.stable_frontier
-        self.statuses[route] = HeadStatus(self.stable_frontier, frontier, sites, tuple(self.own_lanes))
+        self.statuses[route] = HeadStatus(now, self.stable_frontier, frontier, sites, tuple(self.own_lanes))
 
     def update_own_lanes(self, now: int, route: Route) -> None:
         """A lane ends when neither the head's own stable lane is late, nor a later stage uses or requests it."""
         is_late = self.stable_frontier < now - (0 if self.own_lanes else DEADLINE_TICKS)
         is_first_stage = not PRODUCERS[self.fragment]
-        requests = [demand for demand in self.demands if isinstance(demand, LaneRequest) and demand.route.head == self.name]
-        main_lane = next((lane for lane in self.own_lanes if lane.omitted_fragments == route.omitted_fragments and lane.starts_empty != is_first_stage), None)
+        requests = [
+            demand for demand in self.demands if isinstance(demand, LaneRequest) and demand.route.head == self.name
+        ]
+        main_lane = next(
+            (
+                lane
+                for lane in self.own_lanes
+                if lane.omitted_fragments == route.omitted_fragments and lane.starts_empty != is_first_stage
+            ),
+            None,
+        )
         self.own_lanes = [
             lane
             for lane in self.own_lanes
-            if (is_late and lane == main_lane) or self.is_used(lane) or any(request.is_satisfied_by(lane) for request in requests)
+            if (is_late and lane == main_lane)
+            or self.is_used(lane)
+            or any(request.is_satisfied_by(lane) for request in requests)
         ]
         if is_late and not main_lane:
             self.add_root_lane(now, route, starts_empty=not is_first_stage)
@@ -311,10 +365,17 @@ class Replica:
         self.outputs = {lane: steps for lane, steps in self.outputs.items() if lane in lanes}
 
     def advance_checkpoints(self) -> None:
-        """`fork_checkpoint` stays at or before every time at which a reachable head has forked its stable lane, or still can."""
+        """`fork_checkpoint` stays at or before every time at which a reachable head has forked its stable lane, or
+        still can.
+        """
         self.newest_checkpoint = self.stable_frontier
         limits = [status.stable_frontier for status in self.statuses.values()]
         if self.bug != Bug.CHECKPOINT_PASSES_FORK:
-            limits += [lane.list_ancestry()[-1].start for status in self.statuses.values() for lane in status.lanes if not lane.starts_empty]
+            limits += [
+                lane.list_ancestry()[-1].start
+                for status in self.statuses.values()
+                for lane in status.lanes
+                if not lane.starts_empty
+            ]
         if limits:
             self.fork_checkpoint = max(self.fork_checkpoint, min(self.stable_frontier, *limits))
