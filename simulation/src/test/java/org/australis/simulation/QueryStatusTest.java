@@ -31,17 +31,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class QueryStatusTest {
     private static final String NAME = Scenarios.EVENTS.name();
 
-    @Test
-    void outputThatIsBehindForLackOfProcessingTimeIsNotStable() {
-        Simulation simulation = startSimulation("r1,r2");
-        List<String> members = simulation.getCluster().listMembers("events", "r3");
-        members.forEach(node -> Scenarios.getNode(simulation, node).setMaxStepNanos(30 * SECOND));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void outputThatIsBehindForLackOfProcessingTimeIsNotStable(boolean hasHead) {
+        QuerySpec query = hasHead
+                ? QuerySpec.of(QueryTemplate.ALL_EVENTS, "regions = 'r1,r2'")
+                : new QuerySpec(
+                        NAME, QueryTemplate.SELF_JOIN, 3 * SECOND, List.of("regions = 'r1,r2'", "parallelism = 2"));
+        Simulation simulation = new Simulation(1, Scenarios.THREE_REGIONS, List.of(query));
+        List<String> scanNodes = hasHead
+                ? simulation.getCluster().listReplicas(NAME, 0)
+                : simulation.getCluster().listMembers("events", "r3");
+        scanNodes.forEach(node -> Scenarios.getNode(simulation, node).setMaxStepNanos(30 * SECOND));
         simulation.runFor(4 * SECOND);
         assertThat(getLastState(simulation.getSubscribers().getFirst())).isNotEqualTo(FeedState.STABLE);
         assertThat(getStatus(simulation.getCluster()).state()).isNotEqualTo(FeedState.STABLE);
         assertThat(getStatus(simulation.getCluster()).missing()).isNotEmpty();
 
-        members.forEach(node -> Scenarios.getNode(simulation, node).setMaxStepNanos(0));
+        scanNodes.forEach(node -> Scenarios.getNode(simulation, node).setMaxStepNanos(0));
         simulation.runFor(45 * SECOND);
         Scenarios.assertStableAndCurrent(simulation);
         assertThat(getStatus(simulation.getCluster()).state()).isEqualTo(FeedState.STABLE);
@@ -141,13 +148,6 @@ class QueryStatusTest {
             script.world.runFor(SECOND);
         }
         return reader;
-    }
-
-    private static Simulation startSimulation(String regions) {
-        return new Simulation(
-                1,
-                Scenarios.THREE_REGIONS,
-                List.of(QuerySpec.of(QueryTemplate.ALL_EVENTS, "regions = '" + regions + "'")));
     }
 
     private static QueryStatus getStatus(SimulatedCluster cluster) {

@@ -16,10 +16,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A site is paused before its region is cut off, and resumed during the split. */
 class ResumedSiteLabelTest {
     @Test
-    @ExpectedToFail(value = "N445", withExceptions = AssertionError.class)
     void versionNamesAResumedSiteWhoseRowsItOmits() {
-        Simulation simulation =
-                new Simulation(1, new Topology(3, 2, 2), List.of(QuerySpec.of(QueryTemplate.ALL_EVENTS)));
+        verifyResumption(QuerySpec.of(QueryTemplate.ALL_EVENTS));
+    }
+
+    @Test
+    @ExpectedToFail(value = "N445", withExceptions = AssertionError.class)
+    void versionOfSeveralFragmentsNamesAResumedSiteWhoseRowsItOmits() {
+        verifyResumption(QuerySpec.of(QueryTemplate.TUMBLE, "parallelism = 2"));
+    }
+
+    private static void verifyResumption(QuerySpec query) {
+        Simulation simulation = new Simulation(1, new Topology(3, 2, 2), List.of(query));
         long resumeTime = simulation.getEventTime() + 12 * SECOND;
         simulation.getAdministrator().pauseSite(4, false, () -> simulation.getEventTime() >= resumeTime);
         simulation.runFor(4 * SECOND);
