@@ -23,7 +23,7 @@ class ResumedSiteLabelTest {
     @Test
     @ExpectedToFail(value = "N445", withExceptions = AssertionError.class)
     void versionOfSeveralFragmentsNamesAResumedSiteWhoseRowsItOmits() {
-        verifyResumption(QuerySpec.of(QueryTemplate.TUMBLE, "parallelism = 2"));
+        verifyResumption(QuerySpec.of(QueryTemplate.SELF_JOIN, "parallelism = 2"));
     }
 
     private static void verifyResumption(QuerySpec query) {
