@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.state.StreamSpan;
@@ -18,6 +20,13 @@ final class InputBuffer {
     /** The streams that are not buffered from some time up to {@code to}. All others are. */
     record Gap(BitSet streams, long to) {}
 
+    /** What a read takes from one block. */
+    record Part(RowBlock block, StreamSpan span) {}
+
+    private record Lookup(StreamSpan span, long minVersion, boolean isCommittedOnly) {}
+
+    private static final int MAX_RESULT_COUNT = 64;
+
     /** In ascending order of their start. */
     private final List<RowBlock> blocks = new ArrayList<>();
 
@@ -27,6 +36,20 @@ final class InputBuffer {
     /** Committed spans without rows, which need no block. */
     private final StreamSpanSet emptySpans = new StreamSpanSet();
 
+    /** Results since the last change. A node's queries ask for the same spans, and each answer takes a pass over blocks and groups. */
+    private final Map<Lookup, Gap> gapsByLookup = new HashMap<>();
+
+    private final Map<Lookup, List<Part>> partsByLookup = new HashMap<>();
+
+    /** No block has an earlier selection. */
+    private long minVersion = Long.MAX_VALUE;
+
+    /** Must follow each change of a session, which can change the state of its blocks. */
+    void clearResults() {
+        gapsByLookup.clear();
+        partsByLookup.clear();
+    }
+
     void addBlock(RowBlock block) {
         int index = blocks.size();
         while (index > 0
@@ -34,13 +57,13 @@ final class InputBuffer {
             index--;
         }
         blocks.add(index, block);
-        updateMaxEnds(index);
+        updateSummaries(index);
     }
 
     void removeBlock(RowBlock block) {
         int index = blocks.indexOf(block);
         blocks.remove(index);
-        updateMaxEnds(index);
+        updateSummaries(index);
     }
 
     /** Removes and returns the blocks that end by {@code time}. */
@@ -51,7 +74,7 @@ final class InputBuffer {
                 .toList();
         if (!removedBlocks.isEmpty()) {
             blocks.removeIf(block -> block.getSpan().to() <= time);
-            updateMaxEnds(0);
+            updateSummaries(0);
         }
         return removedBlocks;
     }
@@ -64,11 +87,29 @@ final class InputBuffer {
         }
         if (hasChanged) {
             emptySpans.mergeGroups();
+            clearResults();
         }
     }
 
     /** Returns which streams of {@code span} are not buffered at its start, and up to when that stays so. */
     Gap findGap(StreamSpan span, BlockFilter filter) {
+        return getOrCompute(gapsByLookup, span, filter, this::computeGap);
+    }
+
+    private <T> T getOrCompute(
+            Map<Lookup, T> results,
+            StreamSpan span,
+            BlockFilter filter,
+            BiFunction<StreamSpan, BlockFilter, T> computation) {
+        if (results.size() >= MAX_RESULT_COUNT) {
+            results.clear();
+        }
+        return results.computeIfAbsent(
+                new Lookup(span, Math.max(minVersion, filter.minVersion()), filter.isCommittedOnly()),
+                _ -> computation.apply(span, filter));
+    }
+
+    private Gap computeGap(StreamSpan span, BlockFilter filter) {
         StreamSpanSet gaps = subtractEmptySpans(span);
         long change = span.from();
         for (int index = findFirstIndex(span.from()); index < blocks.size() && !gaps.isEmpty(); index++) {
@@ -108,12 +149,18 @@ final class InputBuffer {
         return span.to();
     }
 
-    /** Passes on disjoint parts of blocks that cover what is buffered of {@code span}. It prefers vouched rows. */
-    void visitParts(StreamSpan span, BlockFilter filter, BiConsumer<RowBlock, StreamSpan> visitor) {
+    /** Returns disjoint parts of blocks that cover what is buffered of {@code span}. It prefers vouched rows. */
+    List<Part> listParts(StreamSpan span, BlockFilter filter) {
+        return getOrCompute(partsByLookup, span, filter, this::computeParts);
+    }
+
+    private List<Part> computeParts(StreamSpan span, BlockFilter filter) {
+        List<Part> parts = new ArrayList<>();
         StreamSpanSet gaps = subtractEmptySpans(span);
         List<RowBlock> candidates = listBlocks(span, filter);
         candidates.sort(Comparator.comparing(RowBlock::updateState));
-        candidates.forEach(block -> gaps.removeSpan(block.getSpan()).forEach(part -> visitor.accept(block, part)));
+        candidates.forEach(block -> gaps.removeSpan(block.getSpan()).forEach(part -> parts.add(new Part(block, part))));
+        return parts;
     }
 
     private StreamSpanSet subtractEmptySpans(StreamSpan span) {
@@ -137,12 +184,15 @@ final class InputBuffer {
         return low;
     }
 
-    private void updateMaxEnds(int firstIndex) {
+    private void updateSummaries(int firstIndex) {
+        clearResults();
+        minVersion = firstIndex == 0 ? Long.MAX_VALUE : minVersion;
         maxEnds.size(blocks.size());
         long maxEnd = firstIndex == 0 ? Timestamps.BEGINNING : maxEnds.getLong(firstIndex - 1);
         for (int index = firstIndex; index < blocks.size(); index++) {
             maxEnd = Math.max(maxEnd, blocks.get(index).getSpan().to());
             maxEnds.set(index, maxEnd);
+            minVersion = Math.min(minVersion, blocks.get(index).getVersion().number());
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -11,8 +12,12 @@ import org.australis.ingest.state.StreamSpan;
 
 /** The recent spans of a partition that start a deadline, each stream and instant once, whichever member reported it first. */
 final class LiveSpans {
-    /** Both times are on the local monotonic clock. */
-    record Entry(StreamSpan span, long originNanos, long reportNanos) {}
+    /**
+     * Both times are on the local monotonic clock.
+     *
+     * @param holders the sessions whose members are known to have all of the span
+     */
+    record Entry(StreamSpan span, long originNanos, long reportNanos, List<InputSession> holders) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final StreamSpanSet reportedSpans = new StreamSpanSet();
@@ -20,7 +25,7 @@ final class LiveSpans {
     /** Returns the parts of {@code span} that are new. */
     List<StreamSpan> addSpan(StreamSpan span, long originNanos, long nowNanos) {
         List<StreamSpan> parts = reportedSpans.addSpan(span);
-        parts.forEach(part -> entries.add(new Entry(part, originNanos, nowNanos)));
+        parts.forEach(part -> entries.add(new Entry(part, originNanos, nowNanos, new ArrayList<>(0))));
         return parts;
     }
 
@@ -55,10 +60,14 @@ final class LiveSpans {
         BitSet unresponsiveStreams = session.findUnresponsiveStreams();
         BitSet result = new BitSet();
         for (Entry entry : entries) {
-            if (entry.originNanos() <= originNanos && entry.reportNanos() <= reportNanos) {
-                result.or(session.findLackingStreams(entry.span()));
-            } else if (entry.span().streams().intersects(unresponsiveStreams)) {
-                result.or(BitSets.intersectSets(session.findLackingStreams(entry.span()), unresponsiveStreams));
+            boolean isOverdue = entry.originNanos() <= originNanos && entry.reportNanos() <= reportNanos;
+            if (!entry.holders().contains(session)
+                    && (isOverdue || entry.span().streams().intersects(unresponsiveStreams))) {
+                BitSet lackingStreams = session.findLackingStreams(entry.span());
+                if (lackingStreams.isEmpty()) {
+                    entry.holders().add(session);
+                }
+                result.or(isOverdue ? lackingStreams : BitSets.intersectSets(lackingStreams, unresponsiveStreams));
             }
         }
         return result;

@@ -135,6 +135,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
 
     @Override
     public void onSessionChange(InputSession session) {
+        buffer.clearResults();
         buffer.addEmptySpans(session.getGroups().stream()
                 .filter(group -> !group.activity().expectsInput())
                 .map(group -> new StreamSpan(group.streams(), group.rowsEnd(), group.committedFrontier()))

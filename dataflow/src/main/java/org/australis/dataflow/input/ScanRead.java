@@ -68,14 +68,17 @@ final class ScanRead {
 
     /** Completes the read, unless a spilled block turns out to be lost. */
     private void collectRows(long to) {
-        PartCollector collector = new PartCollector(resources, rejectedStreams);
+        // Loading a spilled block can evict others, so all parts are listed first.
+        List<InputBuffer.Part> parts = new ArrayList<>();
         for (PartitionRead read : partitionReads) {
             read.reader().getRefusals().recordRead(from);
-            read.reader()
+            parts.addAll(read.reader()
                     .getInput()
                     .getBuffer()
-                    .visitParts(new StreamSpan(read.span().streams(), from, to), read.filter(), collector::addPart);
+                    .listParts(new StreamSpan(read.span().streams(), from, to), read.filter()));
         }
+        PartCollector collector = new PartCollector(resources, rejectedStreams);
+        parts.forEach(part -> collector.addPart(part.block(), part.span()));
         if (!collector.hasLostBlock()) {
             result.complete(collector.createRows(to));
         }

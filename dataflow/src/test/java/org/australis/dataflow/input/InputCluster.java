@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
@@ -55,7 +56,11 @@ final class InputCluster {
 
         private Member(String name) {
             endpoint = startNode(name);
-            store = new PartitionStore(endpoint.environment(), "copy", table.definition(), 2 << 10);
+            store = new PartitionStore(
+                    endpoint.environment(),
+                    "copy",
+                    table.definition(),
+                    endpoint.capacities().chunkBytes());
             new InputServer(endpoint, this, (_, report) -> checkpointReports.add(report)).start();
         }
 
@@ -81,6 +86,19 @@ final class InputCluster {
         void commitEntry(EncodedEntry entry) {
             store.append(entry, null, PartitionView.NO_ORIGIN);
             commitLog();
+        }
+
+        /** Commits segments of 50 instants for streams 0 and 1, with one row per instant. */
+        void commitHistory(int segmentCount) {
+            for (long from = 0; from < 50L * segmentCount; from += 50) {
+                commitEntry(createSegment(
+                        createSet(0, 1),
+                        from,
+                        from + 50,
+                        LongStream.range(from, from + 50)
+                                .mapToObj(time -> new Row(time, 0, time))
+                                .toList()));
+            }
         }
 
         void commitLog() {
@@ -113,15 +131,17 @@ final class InputCluster {
 
     boolean areSourcesResponsive = true;
 
-    /** Creates streams that start at time 0. A stream's name is its index. */
-    InputCluster(long seed, Capacities capacities, int streamCount, boolean hasStreamColumn) {
+    /** Creates streams that start at time 0. A stream's name is its index. The partitions of all regions share each member's store. */
+    InputCluster(long seed, Capacities capacities, List<String> regionsByStream, boolean hasStreamColumn) {
+        int streamCount = regionsByStream.size();
         world = new SimulatedWorld(seed);
         world.setCapacities(capacities);
         table = new TableEntry(
                 new TableDefinition("events", SCHEMA, false, 0, hasStreamColumn ? 1 : -1, -1, Map.of()),
                 0,
                 IntStream.range(0, streamCount)
-                        .mapToObj(index -> createStream(index, 0, 0))
+                        .mapToObj(index ->
+                                new TableEntry.Stream(String.valueOf(index), "", regionsByStream.get(index), 0, 0))
                         .toList());
         members = MEMBER_NAMES.stream().map(Member::new).toList();
         for (Member member : members) {

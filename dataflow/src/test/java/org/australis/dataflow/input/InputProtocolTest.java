@@ -11,15 +11,12 @@ import static org.australis.dataflow.input.InputCluster.listRows;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.io.Capacities;
-import org.australis.core.io.Storage;
 import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.dataflow.input.wire.InputRequest;
@@ -40,8 +37,9 @@ class InputProtocolTest {
     private static final EncodedEntry OFFERED_SEGMENT = createSegment(BOTH_STREAMS, 0, 10, List.of(OFFERED_ROW));
     private static final EncodedEntry COMMITTED_SEGMENT = createSegment(BOTH_STREAMS, 0, 10, List.of(COMMITTED_ROW));
 
-    private final InputCluster cluster =
-            new InputCluster(1, new Capacities(64, 64 << 10, 1024, 2048, 1024, 1 << 20), 2, true);
+    static final Capacities CAPACITIES = new Capacities(64, 64 << 10, 1024, 2048, 1024, 1 << 20);
+
+    private final InputCluster cluster = new InputCluster(1, CAPACITIES, List.of("home", "home"), true);
     private final SimulatedWorld world = cluster.world;
     private final InputCluster.Member first = cluster.members.get(0);
     private final InputCluster.Member second = cluster.members.get(1);
@@ -165,7 +163,7 @@ class InputProtocolTest {
     @Test
     void trimmedRowsAreRefusedInsteadOfReadAsEmpty() {
         for (InputCluster.Member member : cluster.members) {
-            commitHistory(member, 200);
+            member.commitHistory(200);
             for (int round = 0; round < 5; round++) {
                 member.store.flush(() -> {});
                 world.runFor(SECOND);
@@ -267,64 +265,6 @@ class InputProtocolTest {
     }
 
     @Test
-    void replayStaysWithinAnEighthOfTheHeapWhileAnotherReaderStandsStill() {
-        commitHistory(first, 1500);
-        cluster.openReader();
-        ScanReader reader = cluster.openReader();
-
-        for (long from = 0; from < 75_000; from += 5000) {
-            assertThat(cluster.readRows(reader, from, from + 5000, true)).hasSize(5000);
-            assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo(128 << 10);
-        }
-    }
-
-    @Test
-    void readerBehindTheOldestBufferedRowsCatchesUp() {
-        ScanReader reader = cluster.openReader();
-        for (int tick = 0; tick < 4000; tick++) {
-            EncodedEntry segment = createSegment(BOTH_STREAMS, tick, tick + 1, List.of(new Row(tick, 0, 1)));
-            world.schedule(tick * SECOND / 100, () -> first.commitLiveSegment(segment));
-        }
-        world.getNetwork().setDefaultRoundTrips(SECOND / 1000, SECOND / 4);
-        world.runFor(31 * SECOND);
-
-        assertThat(cluster.readRows(reader, 0, 3000, true)).hasSize(3000);
-
-        assertThat(world.getTime()).isLessThan(34 * SECOND);
-    }
-
-    @Test
-    void recentRowsBeyondTheMemoryLimitStayReadableWithoutAMemberFor30Seconds() {
-        ScanReader reader = cluster.openReader();
-        List<Row> rows = pushRowsBeyondTheMemoryLimit();
-
-        world.getNetwork().isolate("reader");
-
-        assertThat(cluster.readRows(reader, 0, rows.size(), false))
-                .hasSameSizeAs(rows)
-                .allMatch(row -> row.equals(rows.get((int) row.time())));
-        assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo(128 << 10);
-        world.runFor(31 * SECOND);
-        assertThat(world.getProcess("reader").getEnvironment().storage().listFiles("input-spill"))
-                .isEmpty();
-    }
-
-    @Test
-    void damagedSpilledRowsAreFetchedAgain() {
-        ScanReader reader = cluster.openReader();
-        List<Row> rows = pushRowsBeyondTheMemoryLimit();
-
-        Storage.File file =
-                world.getProcess("reader").getEnvironment().storage().open("input-spill/0");
-        file.overwrite(1000, new byte[100]);
-
-        assertThat(cluster.readRows(reader, 0, rows.size(), true))
-                .hasSameSizeAs(rows)
-                .allMatch(row -> row.equals(rows.get((int) row.time())));
-        assertThat(cluster.service.getStatistics().fetchedBytes()).isPositive();
-    }
-
-    @Test
     void eachRowIsSentOnceWhileCommitsAreOverdueAndAnotherMemberIsSlightlyAhead() {
         ScanReader reader = cluster.openReader();
 
@@ -349,43 +289,6 @@ class InputProtocolTest {
                 .getSize();
         assertThat(cluster.service.getStatistics().pushedBytes()).isLessThan(110L * rowBytes);
         assertThat(cluster.service.getStatistics().fetchedBytes()).isZero();
-    }
-
-    @Test
-    void congestedDiskGetsNoSpilledRows() {
-        ScanReader reader = cluster.openReader();
-        world.getProcess("reader").getDisk().setCongested(true);
-
-        List<Row> rows = pushRowsBeyondTheMemoryLimit();
-
-        assertThat(world.getProcess("reader").getDisk().listFiles()).isEmpty();
-        assertThat(cluster.readRows(reader, 0, rows.size(), false)).hasSameSizeAs(rows);
-    }
-
-    /** Returns the rows, whose times are their indexes. */
-    private List<Row> pushRowsBeyondTheMemoryLimit() {
-        SplittableRandom random = world.createRandom();
-        List<Row> rows = LongStream.range(0, 24_000)
-                .mapToObj(time -> new Row(time, 0, random.nextLong()))
-                .toList();
-        for (int from = 0; from < rows.size(); from += 1000) {
-            first.commitLiveSegment(createSegment(BOTH_STREAMS, from, from + 1000, rows.subList(from, from + 1000)));
-            world.runFor(SECOND / 4);
-        }
-        assertThat(cluster.service.getStatistics().pushedBytes()).isGreaterThan(128 << 10);
-        return rows;
-    }
-
-    private static void commitHistory(InputCluster.Member member, int segmentCount) {
-        for (long from = 0; from < 50L * segmentCount; from += 50) {
-            member.commitEntry(createSegment(
-                    BOTH_STREAMS,
-                    from,
-                    from + 50,
-                    LongStream.range(from, from + 50)
-                            .mapToObj(time -> new Row(time, 0, time))
-                            .toList()));
-        }
     }
 
     private InputRows readOffer(ScanReader reader) {

@@ -119,7 +119,11 @@ class RandomInputTest {
         hasStreamColumn = seed % 4 != 0;
         Capacities capacities = new Capacities(
                 random.nextInt(1, 200), 2048 << random.nextInt(6), 1024, 2048, 1024, 32L << 10 << random.nextInt(8));
-        cluster = new InputCluster(seed, capacities, STREAM_COUNT, hasStreamColumn);
+        cluster = new InputCluster(
+                seed,
+                capacities,
+                List.of("home", "home", "home", random.nextBoolean() ? "home" : "other"),
+                hasStreamColumn);
 
         while (Arrays.stream(loggedFrontiers).anyMatch(frontier -> frontier < END_TIME)) {
             runRandomAction();
@@ -138,6 +142,7 @@ class RandomInputTest {
     }
 
     private void runReaders() {
+        cluster.world.getProcess("reader").getDisk().setCongested(random.nextInt(4) == 0);
         cluster.world.runFor(random.nextInt(100) * MILLISECOND);
         readers.forEach(CheckedReader::advanceCursor);
         readers.forEach(CheckedReader::readTentativeRows);

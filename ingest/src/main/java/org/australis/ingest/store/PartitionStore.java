@@ -315,12 +315,18 @@ public final class PartitionStore {
     }
 
     void readRows(StreamSpan span, SpanCollector collector) {
-        log.visitSegments(0, span.from(), span.to(), (index, segment) -> {
-            if (segment.streams().intersects(span.streams())) {
-                collector.addSegment(segment, rows.readRows(index));
-            }
-            return true;
-        });
+        // With one source per stream, a pass over all segments for each of them would take quadratic time.
+        log.visitSegments(
+                0,
+                span.from(),
+                span.to(),
+                span.streams().cardinality() == 1 ? span.streams() : null,
+                (index, segment) -> {
+                    if (segment.streams().intersects(span.streams())) {
+                        collector.addSegment(segment, rows.readRows(index));
+                    }
+                    return true;
+                });
         readOffers(span, collector);
     }
 

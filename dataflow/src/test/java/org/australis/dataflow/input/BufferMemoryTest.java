@@ -1,0 +1,121 @@
+package org.australis.dataflow.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.dataflow.input.InputCluster.createSegment;
+import static org.australis.dataflow.input.InputCluster.createSet;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.australis.core.io.Storage;
+import org.australis.dataflow.input.InputCluster.Row;
+import org.australis.ingest.log.EncodedEntry;
+import org.junit.jupiter.api.Test;
+
+/** Eviction and spilling, with 128 KiB for encoded rows. */
+class BufferMemoryTest {
+    private static final BitSet BOTH_STREAMS = createSet(0, 1);
+
+    private InputCluster cluster = new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("home", "home"), true);
+
+    @Test
+    void replayStaysWithinAnEighthOfTheHeapWhileAnotherReaderStandsStill() {
+        cluster.members.getFirst().commitHistory(1500);
+        cluster.openReader();
+        ScanReader reader = cluster.openReader();
+
+        for (long from = 0; from < 75_000; from += 5000) {
+            assertThat(cluster.readRows(reader, from, from + 5000, true)).hasSize(5000);
+            assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo(128 << 10);
+        }
+    }
+
+    @Test
+    void recentRowsBeyondTheMemoryLimitStayReadableWithoutAMemberFor30Seconds() {
+        ScanReader reader = cluster.openReader();
+        List<Row> rows = pushRowsBeyondTheMemoryLimit();
+
+        cluster.world.getNetwork().isolate("reader");
+
+        assertThat(cluster.readRows(reader, 0, rows.size(), false))
+                .hasSameSizeAs(rows)
+                .allMatch(row -> row.equals(rows.get((int) row.time())));
+        assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo(128 << 10);
+        cluster.world.runFor(31 * SECOND);
+        assertThat(cluster.world.getProcess("reader").getEnvironment().storage().listFiles("input-spill"))
+                .isEmpty();
+    }
+
+    @Test
+    void damagedSpilledRowsAreFetchedAgain() {
+        ScanReader reader = cluster.openReader();
+        List<Row> rows = pushRowsBeyondTheMemoryLimit();
+
+        Storage.File file =
+                cluster.world.getProcess("reader").getEnvironment().storage().open("input-spill/0");
+        file.overwrite(1000, new byte[100]);
+
+        assertThat(cluster.readRows(reader, 0, rows.size(), true))
+                .hasSameSizeAs(rows)
+                .allMatch(row -> row.equals(rows.get((int) row.time())));
+        assertThat(cluster.service.getStatistics().fetchedBytes()).isPositive();
+    }
+
+    @Test
+    void congestedDiskGetsNoSpilledRows() {
+        ScanReader reader = cluster.openReader();
+        cluster.world.getProcess("reader").getDisk().setCongested(true);
+
+        List<Row> rows = pushRowsBeyondTheMemoryLimit();
+
+        assertThat(cluster.world.getProcess("reader").getDisk().listFiles()).isEmpty();
+        assertThat(cluster.readRows(reader, 0, rows.size(), false)).hasSameSizeAs(rows);
+    }
+
+    @Test
+    void readerBehindTheOldestBufferedRowsCatchesUp() {
+        ScanReader reader = cluster.openReader();
+        for (int tick = 0; tick < 4000; tick++) {
+            EncodedEntry segment = createSegment(BOTH_STREAMS, tick, tick + 1, List.of(new Row(tick, 0, 1)));
+            cluster.world.schedule(
+                    tick * SECOND / 100, () -> cluster.members.getFirst().commitLiveSegment(segment));
+        }
+        cluster.world.getNetwork().setDefaultRoundTrips(SECOND / 1000, SECOND / 4);
+        cluster.world.runFor(31 * SECOND);
+
+        assertThat(cluster.readRows(reader, 0, 3000, true)).hasSize(3000);
+
+        assertThat(cluster.world.getTime()).isLessThan(34 * SECOND);
+    }
+
+    @Test
+    void readIsCompleteAlthoughLoadingOnePartitionEvictsRowsOfAnother() {
+        cluster = new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("second", "first"), true);
+        ScanReader reader = cluster.openReader();
+        List<Row> rows = pushRowsBeyondTheMemoryLimit();
+        cluster.world.getProcess("reader").getDisk().setCongested(true);
+
+        InputRows step =
+                reader.read(0, rows.size(), BOTH_STREAMS, true, false, 100_000).resultNow();
+
+        assertThat(InputCluster.listRows(step).size()).isEqualTo(rows.size());
+    }
+
+    /** Returns the rows, whose times are their indexes. */
+    private List<Row> pushRowsBeyondTheMemoryLimit() {
+        SplittableRandom random = cluster.world.createRandom();
+        List<Row> rows = LongStream.range(0, 15_000)
+                .mapToObj(time -> new Row(time, 0, random.nextLong()))
+                .toList();
+        for (int from = 0; from < rows.size(); from += 1000) {
+            cluster.members
+                    .getFirst()
+                    .commitLiveSegment(createSegment(BOTH_STREAMS, from, from + 1000, rows.subList(from, from + 1000)));
+            cluster.world.runFor(SECOND / 4);
+        }
+        assertThat(cluster.service.getStatistics().pushedBytes()).isGreaterThan(128 << 10);
+        return rows;
+    }
+}
