@@ -1,11 +1,15 @@
 package org.australis.dataflow.head;
 
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
@@ -21,6 +25,50 @@ import org.jspecify.annotations.Nullable;
 final class AbsenceLabeler {
     /** A run that reaches {@code Timestamps.END} is absent from the step itself. */
     private record Key(StreamIndex index, List<StreamSpans.Run> absentRuns, BitSet uncommittedStreams) {}
+
+    /** Several scans may read one site. */
+    private record TableSite(String table, String region, String name) {}
+
+    private record Absence(AbsentSpans spans, long since, boolean hasReturned) {
+        Absence unite(Absence other) {
+            return new Absence(
+                    spans.extendOver(other.spans), Math.min(since, other.since), hasReturned && other.hasReturned);
+        }
+    }
+
+    /** What the sites of one entry of a label have in common. */
+    private record EntryKey(
+            MissingInput.Cause cause, String table, String region, boolean isUnknown, boolean hasReturned) {}
+
+    private static final class SiteGroup {
+        private final Map<String, AbsentSpans> spansBySite = new TreeMap<>(MissingInputs.SITE_ORDER);
+        private long since = Timestamps.END;
+
+        void addSite(String name, AbsentSpans spans, long siteSince) {
+            since = Math.min(since, siteSince);
+            if (!name.isEmpty()) {
+                spansBySite.put(name, spans);
+            }
+        }
+
+        MissingInput toEntry(EntryKey key) {
+            MissingInput entry = new MissingInput(
+                    key.cause(),
+                    key.table(),
+                    key.region(),
+                    List.copyOf(spansBySite.keySet()),
+                    "",
+                    since,
+                    key.hasReturned());
+            return key.cause() == MissingInput.Cause.ABSENT ? entry.withComputedSpans(spansBySite::get) : entry;
+        }
+    }
+
+    private static final Comparator<EntryKey> ENTRY_ORDER = Comparator.comparing(EntryKey::isUnknown)
+            .thenComparing(EntryKey::cause)
+            .thenComparing(EntryKey::table)
+            .thenComparing(EntryKey::region)
+            .thenComparing(EntryKey::hasReturned);
 
     private final HeadProgram program;
     private final List<Long> completeUntil;
@@ -65,70 +113,72 @@ final class AbsenceLabeler {
     }
 
     private List<MissingInput> createLabel(Key key, long from) {
-        List<MissingInput> knownSites = new ArrayList<>();
-        List<MissingInput> unknownSites = new ArrayList<>();
-        Set<List<String>> absentRegions = new HashSet<>();
-        expiry = Timestamps.END;
-        key.index().getStreamsBySite().forEach((site, streams) -> {
-            MissingInput entry = describeAbsence(site, streams, key.absentRuns(), from);
-            if (entry != null) {
-                (site.name().isEmpty() ? unknownSites : knownSites).add(entry);
-                absentRegions.add(List.of(site.table(), site.region()));
-            }
-        });
-        key.index().getStreamsBySite().forEach((site, streams) -> {
-            if (streams.intersects(key.uncommittedStreams())
-                    && !absentRegions.contains(List.of(site.table(), site.region()))) {
-                knownSites.add(createEntry(MissingInput.Cause.UNCOMMITTED, site, from));
-            }
-        });
-        if (knownSites.isEmpty() && unknownSites.isEmpty()) {
+        Map<EntryKey, SiteGroup> groups = new TreeMap<>(ENTRY_ORDER);
+        collectAbsences(key, from)
+                .forEach((site, absence) -> groups.computeIfAbsent(
+                                new EntryKey(
+                                        MissingInput.Cause.ABSENT,
+                                        site.table(),
+                                        site.region(),
+                                        site.name().isEmpty(),
+                                        absence.hasReturned()),
+                                _ -> new SiteGroup())
+                        .addSite(site.name(), absence.spans(), absence.since()));
+        Set<List<String>> absentRegions = groups.keySet().stream()
+                .map(entry -> List.of(entry.table(), entry.region()))
+                .collect(Collectors.toSet());
+        key.uncommittedStreams().stream()
+                .mapToObj(key.index()::findSite)
+                .filter(site -> !absentRegions.contains(List.of(site.table(), site.region())))
+                .forEach(site -> groups.computeIfAbsent(
+                                new EntryKey(MissingInput.Cause.UNCOMMITTED, site.table(), site.region(), false, false),
+                                _ -> new SiteGroup())
+                        .addSite(site.name(), AbsentSpans.EMPTY, from));
+        if (groups.isEmpty()) {
             return List.of(keepSince(program.getStage().identity().withSince(from)));
         }
-        // An entry with sites would absorb the one for the unknown streams of its region.
-        return Stream.concat(MissingInputs.merge(knownSites).stream(), MissingInputs.merge(unknownSites).stream())
+        return groups.entrySet().stream()
+                .map(group -> keepSince(group.getValue().toEntry(group.getKey())))
                 .toList();
     }
 
-    /** Returns null if nothing that {@code streams} lack affects the output from {@code from} on. */
-    private @Nullable MissingInput describeAbsence(
-            StreamIndex.Site site, BitSet streams, List<StreamSpans.Run> runs, long from) {
-        long lookback = program.getLookback(site.port());
-        SpanSet times = new SpanSet();
-        for (StreamSpans.Run run : runs) {
-            if (Timestamps.add(run.to(), lookback) > from && run.streams().intersects(streams)) {
-                times.add(run.from(), run.to());
-            }
+    /** Returns the absences that affect the output from {@code from} on, and updates the expiry. */
+    private Map<TableSite, Absence> collectAbsences(Key key, long from) {
+        Map<StreamIndex.Site, SpanSet> timesBySite = new LinkedHashMap<>();
+        for (StreamSpans.Run run : key.absentRuns()) {
+            run.streams().stream().mapToObj(key.index()::findSite).forEach(site -> {
+                long start = Math.max(run.from(), completeUntil.get(site.port()));
+                if (start < run.to() && Timestamps.add(run.to(), program.getLookback(site.port())) > from) {
+                    timesBySite.computeIfAbsent(site, _ -> new SpanSet()).add(start, run.to());
+                }
+            });
         }
-        times.remove(Timestamps.BEGINNING, completeUntil.get(site.port()));
-        List<Span> spans = times.toList();
-        if (spans.isEmpty()) {
-            return null;
-        }
-        expiry = Math.min(expiry, Timestamps.add(spans.getLast().to(), lookback));
-        return createEntry(MissingInput.Cause.ABSENT, site, spans.getFirst().from())
-                .withReturned(spans.getLast().to() != Timestamps.END)
-                .withSpan(AbsentSpans.createForReader(
-                        program.getStage().identity().fragment(), spans, lookback));
-    }
-
-    private MissingInput createEntry(MissingInput.Cause cause, StreamIndex.Site site, long since) {
-        return keepSince(new MissingInput(
-                cause,
-                site.table(),
-                site.region(),
-                site.name().isEmpty() ? List.of() : List.of(site.name()),
-                "",
-                since));
+        expiry = Timestamps.END;
+        Map<TableSite, Absence> absences = new LinkedHashMap<>();
+        timesBySite.forEach((site, times) -> {
+            List<Span> spans = times.toList();
+            long lookback = program.getLookback(site.port());
+            expiry = Math.min(expiry, Timestamps.add(spans.getLast().to(), lookback));
+            absences.merge(
+                    new TableSite(site.table(), site.region(), site.name()),
+                    new Absence(
+                            AbsentSpans.createForReader(
+                                    program.getStage().identity().fragment(), spans, lookback),
+                            spans.getFirst().from(),
+                            spans.getLast().to() != Timestamps.END),
+                    Absence::unite);
+        });
+        return absences;
     }
 
     /** An entry that continues one of the last label keeps its start, which may be before the lookback. */
     private MissingInput keepSince(MissingInput entry) {
+        Set<String> sites = new HashSet<>(entry.sites());
         return entry.withSince(lastLabel.stream()
                 .filter(last -> last.cause() == entry.cause()
                         && last.table().equals(entry.table())
                         && last.region().equals(entry.region())
-                        && last.sites().containsAll(entry.sites()))
+                        && (sites.isEmpty() ? last.sites().isEmpty() : !Collections.disjoint(sites, last.sites())))
                 .mapToLong(MissingInput::since)
                 .reduce(entry.since(), Math::min));
     }

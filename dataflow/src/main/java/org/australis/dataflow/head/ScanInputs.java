@@ -189,11 +189,10 @@ final class ScanInputs {
                 }
             }
         }
-        for (StreamIndex.Site site : index.getStreamsBySite().keySet()) {
-            if (site.region().isEmpty()) {
-                causes.add(new MissingInput(MissingInput.Cause.ABSENT, site.table(), "", List.of(), "", since));
-            }
-        }
+        index.getFirstStreams().stream()
+                .mapToObj(index::findSite)
+                .forEach(site -> causes.add(
+                        new MissingInput(MissingInput.Cause.ABSENT, site.table(), "", List.of(), "", since)));
         return isKnown ? MissingInputs.merge(causes) : null;
     }
 

@@ -2,11 +2,10 @@ package org.australis.dataflow.head;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.dataflow.deployment.DeployedQuery;
 
@@ -24,7 +23,10 @@ final class StreamIndex {
     record Site(int port, String table, String region, String name) {}
 
     private final List<List<TableEntry.Stream>> tableStreamsByPort = new ArrayList<>();
-    private final Map<Site, BitSet> streamsBySite = new LinkedHashMap<>();
+
+    /** Their indexes follow those of the last port. */
+    private final List<Site> unknownSites = new ArrayList<>();
+
     private final List<String> tables = new ArrayList<>();
     private final BitSet streams = new BitSet();
     private final BitSet firstStreams = new BitSet();
@@ -42,30 +44,34 @@ final class StreamIndex {
             wordOffsets[port + 1] = wordOffsets[port]
                     + Math.ceilDiv(tableStreamsByPort.get(port).size(), Long.SIZE);
         }
-        int nextIndex = wordOffsets[portCount] * Long.SIZE;
         for (int port = 0; port < portCount; port++) {
-            for (int tableIndex : streamsByPort.get(port).stream().toArray()) {
-                TableEntry.Stream stream = tableStreamsByPort.get(port).get(tableIndex);
-                addStream(
-                        createSite(port, stream.region(), stream.getSiteOrName()),
-                        wordOffsets[port] * Long.SIZE + tableIndex);
-                if (getUnknownStreams(port, stream.region()).isEmpty()) {
-                    addStream(createSite(port, stream.region(), ""), nextIndex++);
-                }
+            streams.or(convertFromTable(port, streamsByPort.get(port)));
+            QueryStreams.Scan scan = query.getStreams().scans().get(scansByPort.get(port));
+            for (String region : scan.groupByRegion().keySet()) {
+                unknownSites.add(createSite(port, region, ""));
             }
-            if (query.getStreams().scans().get(scansByPort.get(port)).awaitsFirstStream()) {
-                firstStreams.set(nextIndex);
-                addStream(createSite(port, "", ""), nextIndex++);
+            if (scan.awaitsFirstStream()) {
+                firstStreams.set(getUnknownOffset() + unknownSites.size());
+                unknownSites.add(createSite(port, "", ""));
             }
         }
+        streams.set(getUnknownOffset(), getUnknownOffset() + unknownSites.size());
     }
 
     BitSet getStreams() {
         return streams;
     }
 
-    Map<Site, BitSet> getStreamsBySite() {
-        return streamsBySite;
+    Site findSite(int index) {
+        if (index >= getUnknownOffset()) {
+            return unknownSites.get(index - getUnknownOffset());
+        }
+        int port = 0;
+        while (index >= wordOffsets[port + 1] * Long.SIZE) {
+            port++;
+        }
+        TableEntry.Stream stream = tableStreamsByPort.get(port).get(index - wordOffsets[port] * Long.SIZE);
+        return createSite(port, stream.region(), stream.getSiteOrName());
     }
 
     /** Returns the indexes of the streams that must be created before any output is stable. */
@@ -74,7 +80,12 @@ final class StreamIndex {
     }
 
     BitSet getUnknownStreams(int port, String region) {
-        return streamsBySite.getOrDefault(createSite(port, region, ""), StreamSets.EMPTY);
+        BitSet result = new BitSet();
+        int position = unknownSites.indexOf(createSite(port, region, ""));
+        if (position >= 0) {
+            result.set(getUnknownOffset() + position);
+        }
+        return result;
     }
 
     /** Converts indexes into the streams of the table of {@code port}. */
@@ -101,11 +112,12 @@ final class StreamIndex {
         for (int port = 0; port < tables.size(); port++) {
             result.or(convertFromTable(port, previous.convertToTable(port, indexes)));
         }
-        previous.streamsBySite.forEach((site, siteStreams) -> {
-            if (site.name().isEmpty() && siteStreams.intersects(indexes)) {
-                result.or(getUnknownStreams(site.port(), site.region()));
-            }
-        });
+        for (int index = indexes.nextSetBit(previous.getUnknownOffset());
+                index >= 0;
+                index = indexes.nextSetBit(index + 1)) {
+            Site site = previous.findSite(index);
+            result.or(getUnknownStreams(site.port(), site.region()));
+        }
         return result;
     }
 
@@ -128,8 +140,7 @@ final class StreamIndex {
         return new Site(port, tables.get(port), region, name);
     }
 
-    private void addStream(Site site, int index) {
-        streamsBySite.computeIfAbsent(site, _ -> new BitSet()).set(index);
-        streams.set(index);
+    private int getUnknownOffset() {
+        return wordOffsets[tables.size()] * Long.SIZE;
     }
 }

@@ -27,7 +27,7 @@ public final class MissingInputs {
             .thenComparing(MissingInput::region)
             .thenComparing(MissingInput::fragment);
     /** Sorts numeric site names by value. */
-    private static final Comparator<String> SITE_ORDER =
+    public static final Comparator<String> SITE_ORDER =
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
     /** How one set of absent input relates to another. Subsets and supersets are proper. */
