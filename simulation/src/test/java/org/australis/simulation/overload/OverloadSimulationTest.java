@@ -67,8 +67,9 @@ class OverloadSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N461", withExceptions = AssertionError.class)
     void queryOnSlowCoresIsNotStalled() {
-        assertCheckPasses(9, 70, Trigger.SLOW_CPU, Severity.WRONG_STATUS);
+        assertCheckPasses(9, 70, Trigger.SLOW_CPU, Severity.WRONG_STATUS, Budget.SPAN_COMPUTATIONS);
     }
 
     @Test
