@@ -17,6 +17,7 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.MeasuredLoad;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
@@ -88,7 +89,7 @@ public final class FragmentHost {
         redoExchange = new RedoExchange(endpoint, replicas);
         resources = new StepResources(endpoint.scheduler(), endpoint.capacities());
         scans = new ScanHost(endpoint, resources, partitions);
-        inputServer = new InputServer(endpoint, partitions, this::recordInputCheckpoint);
+        inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
         heads = new HeadHost(endpoint.environment(), resources, input);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
@@ -203,6 +204,11 @@ public final class FragmentHost {
             consumerCheckpoints.recordDirectReport(
                     new ConsumerCheckpoints.Replica(consumer, consumerNode), report.time());
         }
+    }
+
+    private List<TableEntry.Stream> listTableStreams(String tableName) {
+        TableEntry table = catalog.getSnapshot().find(TableEntry.KIND, tableName);
+        return table == null ? List.of() : table.streams();
     }
 
     private boolean leaseRecord(AdminMethods.RecordLease lease) {

@@ -11,12 +11,12 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DamagedTailTest {
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void laggingReplicaComputesTheSpanThatIsDamagedAtItsPeer(boolean hasCheckpoint) {
+    @CsvSource({"false, 0", "true, 0", "false, 2"})
+    void laggingReplicaComputesTheSpanThatIsDamagedAtItsPeer(boolean hasCheckpoint, int maxStepSeconds) {
         Simulation simulation = new Simulation(1, new Topology(3, 2, 1), List.of(Scenarios.EVENTS));
         List<String> replicas = simulation.getCluster().listReplicas(Scenarios.EVENTS.name(), -1);
         SimulatedDisk disk = Scenarios.getNode(simulation, replicas.getFirst()).getDisk();
@@ -28,6 +28,9 @@ class DamagedTailTest {
 
         laggingReplica.restart();
         laggingReplica.delayBackground(8 * SECOND);
+        // Slow steps let the copy of the peer reach the damaged span first.
+        laggingReplica.setMaxStepNanos(maxStepSeconds * SECOND);
+        simulation.getWorld().schedule(8 * SECOND, () -> laggingReplica.setMaxStepNanos(0));
         // A recomputation from the input would hide a copied hole. Its version is deleted once it has been copied.
         boolean hasRepairVersion = simulation
                 .getWorld()

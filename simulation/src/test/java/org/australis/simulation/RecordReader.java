@@ -13,6 +13,7 @@ import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 import org.australis.transport.Endpoint;
@@ -28,6 +29,7 @@ final class RecordReader implements QueryListener {
     private long from = Timestamps.END;
     private long frontier = Timestamps.BEGINNING;
     private int tentativeEventCount;
+    private List<MissingInput> lastLabel = List.of();
     private @Nullable AustralisException error;
     private FeedState state = FeedState.STABLE;
 
@@ -69,6 +71,7 @@ final class RecordReader implements QueryListener {
             rows.addAll(Row.listRows(stable.rows(), schema));
         } else if (event instanceof QueryEvent.Tentative tentative) {
             tentativeEventCount++;
+            lastLabel = tentative.missing();
             tentativeRows.addAll(Row.listRows(tentative.rows(), schema));
         } else if (event instanceof QueryEvent.Undo undo) {
             tentativeRows.removeIf(row -> row.time() >= undo.from() && row.time() < undo.to());
@@ -98,6 +101,10 @@ final class RecordReader implements QueryListener {
     /** Returns the values of each stable row as text, such as {@code [1, null]}. */
     List<String> formatStableValues() {
         return rows.stream().map(row -> row.values().toString()).toList();
+    }
+
+    List<MissingInput> getLastLabel() {
+        return lastLabel;
     }
 
     int getTentativeEventCount() {

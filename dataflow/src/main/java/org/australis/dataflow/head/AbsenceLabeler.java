@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class AbsenceLabeler {
     /** A run that reaches {@code Timestamps.END} is absent from the step itself. */
-    private record Key(StreamIndex index, List<StreamSpans.Run> absentRuns, BitSet uncommittedStreams) {}
+    private record Key(
+            StreamIndex index,
+            List<StreamSpans.Run> absentRuns,
+            BitSet uncommittedStreams,
+            Map<StreamIndex.Site, Long> unreadSiteStarts) {}
 
     /** Several scans may read one site. */
     private record TableSite(String table, String region, String name) {}
@@ -101,10 +105,16 @@ final class AbsenceLabeler {
     }
 
     /** Returns the label of the next step of {@code lane}, which lacks {@code absentStreams}. It is never empty. */
-    List<MissingInput> labelStep(Lane lane, BitSet absentStreams, BitSet uncommittedStreams, StreamIndex index) {
+    List<MissingInput> labelStep(
+            Lane lane,
+            BitSet absentStreams,
+            BitSet uncommittedStreams,
+            Map<StreamIndex.Site, Long> unreadSiteStarts,
+            StreamIndex index) {
         StreamSpans absences = lane.getAbsences().createCopy();
         absences.addSpan(absentStreams, lane.getCursor(), Timestamps.END);
-        Key key = new Key(index, absences.listRuns(Timestamps.BEGINNING, Timestamps.END), uncommittedStreams);
+        Key key = new Key(
+                index, absences.listRuns(Timestamps.BEGINNING, Timestamps.END), uncommittedStreams, unreadSiteStarts);
         if (!key.equals(lastKey) || lane.getCursor() >= expiry) {
             lastKey = key;
             lastLabel = createLabel(key, lane.getCursor());
@@ -153,6 +163,9 @@ final class AbsenceLabeler {
                 }
             });
         }
+        key.unreadSiteStarts()
+                .forEach((site, start) ->
+                        timesBySite.computeIfAbsent(site, _ -> new SpanSet()).add(start, Timestamps.END));
         expiry = Timestamps.END;
         Map<TableSite, Absence> absences = new LinkedHashMap<>();
         timesBySite.forEach((site, times) -> {

@@ -304,6 +304,7 @@ final class LaneDriver implements StepExecutor.Listener {
                         state.getLane(),
                         plan.absentStreams(),
                         inputs.findUncommittedStreams(dueFrontier),
+                        inputs.findUnreadSites(plan.absentStreams(), plan.limit()),
                         inputs.getIndex());
     }
 

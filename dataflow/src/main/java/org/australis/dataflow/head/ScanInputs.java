@@ -2,11 +2,13 @@ package org.australis.dataflow.head;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -120,6 +122,23 @@ final class ScanInputs {
             }
         }
         return new LaneInput.Coverage(to, StreamSets.computeUnion(unbuffered, unavailable), unavailable);
+    }
+
+    /** Returns the start of each added site that only a member's catalog lists, if a step up to {@code limit} lacks unknown streams. */
+    Map<StreamIndex.Site, Long> findUnreadSites(BitSet absentStreams, long limit) {
+        if (!index.hasUnknownStreams(absentStreams)) {
+            return Map.of();
+        }
+        Map<StreamIndex.Site, Long> startsBySite = new LinkedHashMap<>();
+        for (int port = 0; port < readers.size(); port++) {
+            for (TableEntry.Stream stream : readers.get(port).listUnreadStreams()) {
+                if (stream.start() < limit) {
+                    startsBySite.merge(
+                            index.createSite(port, stream.region(), stream.getSiteOrName()), stream.start(), Math::min);
+                }
+            }
+        }
+        return startsBySite;
     }
 
     /** Returns the streams that are not committed up to {@code time}. */

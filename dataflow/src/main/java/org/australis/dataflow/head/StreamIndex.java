@@ -136,7 +136,11 @@ final class StreamIndex {
         return streamsByStart;
     }
 
-    private Site createSite(int port, String region, String name) {
+    boolean hasUnknownStreams(BitSet indexes) {
+        return indexes.length() > wordOffsets[tables.size()] * Long.SIZE;
+    }
+
+    Site createSite(int port, String region, String name) {
         return new Site(port, tables.get(port), region, name);
     }
 

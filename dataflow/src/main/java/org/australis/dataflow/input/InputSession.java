@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputMessage;
@@ -28,6 +29,7 @@ final class InputSession {
 
     private final List<InputMessage.Fence> fences = new ArrayList<>();
     private final List<StreamSpan> closedSpans = new ArrayList<>();
+    private final List<TableEntry.Stream> catalogStreams = new ArrayList<>();
     private State state = State.OPENING;
     private StreamMapping mapping;
     private List<StreamGroup> memberGroups = List.of();
@@ -55,6 +57,15 @@ final class InputSession {
         mapping = mapping.addStreams(membership.addedStreams());
         fences.addAll(membership.addedFences());
         closedSpans.addAll(membership.closedSpans());
+    }
+
+    void addCatalogStreams(List<TableEntry.Stream> streams) {
+        catalogStreams.addAll(streams);
+    }
+
+    /** Returns the streams of the member's catalog that this node's may lack. */
+    List<TableEntry.Stream> getCatalogStreams() {
+        return catalogStreams;
     }
 
     void applyProgress(InputMessage.Progress progress) {

@@ -115,6 +115,7 @@ final class MemberLink implements SessionHandler {
         switch (InputMessage.read(message)) {
             case null -> {}
             case InputMessage.Membership membership -> session.applyMembership(membership);
+            case InputMessage.CatalogStreams streams -> session.addCatalogStreams(streams.addedStreams());
             case InputMessage.LiveRows rows -> addRows(rows);
             case InputMessage.Progress progress -> {
                 hasAnswered = true;

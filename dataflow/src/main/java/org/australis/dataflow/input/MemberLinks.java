@@ -173,7 +173,11 @@ final class MemberLinks {
                 table,
                 demand.version(),
                 new InputRequest.Subscribe(
-                        partition, demand.version().selection(), demand.deadlineNanos(), demand.isUrgent()),
+                        partition,
+                        demand.version().selection(),
+                        demand.deadlineNanos(),
+                        demand.isUrgent(),
+                        table.getStreams().size()),
                 listener);
     }
 

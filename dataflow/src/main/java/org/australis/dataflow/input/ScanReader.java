@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ public interface ScanReader {
 
     /** Returns, for the regions that have one, the time from which streams that this reader does not know may have rows. */
     Map<String, Long> getStableLimits();
+
+    /** Returns the scan's streams of later membership versions, as far as the members' catalogs list them. */
+    List<TableEntry.Stream> listUnreadStreams();
 
     /** Returns the streams that no member is known to have committed up to {@code time}. */
     BitSet findUncommittedStreams(long time);

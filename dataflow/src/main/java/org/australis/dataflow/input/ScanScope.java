@@ -48,6 +48,11 @@ record ScanScope(
                 !query.allowsFailover());
     }
 
+    /** Returns whether the scan reads {@code stream} only from a later membership version on. */
+    boolean isUnreadStream(TableEntry.Stream stream) {
+        return !isFinal && stream.membershipVersion() > table.membershipVersion() && matcher.test(stream);
+    }
+
     /**
      * Returns the time beyond which the frontiers of {@code session} allow no stable output: its first fence of a later version, or
      * the start of its first matching stream of one. Earlier releases created streams without a fence at their start.
@@ -56,8 +61,7 @@ record ScanScope(
         return isFinal
                 ? Timestamps.END
                 : session.getMapping().getMemberStreams().stream()
-                        .filter(stream ->
-                                stream.membershipVersion() > table.membershipVersion() && matcher.test(stream))
+                        .filter(this::isUnreadStream)
                         .mapToLong(TableEntry.Stream::start)
                         .reduce(session.findFenceTime(table.membershipVersion()), Math::min);
     }

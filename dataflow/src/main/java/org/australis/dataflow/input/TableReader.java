@@ -102,6 +102,16 @@ final class TableReader implements ScanReader {
     }
 
     @Override
+    public List<TableEntry.Stream> listUnreadStreams() {
+        return partitions.stream()
+                .flatMap(partition -> partition.getInput().getLinks().listLinks().stream())
+                .flatMap(link -> link.getSession().getCatalogStreams().stream())
+                .filter(scope::isUnreadStream)
+                .distinct()
+                .toList();
+    }
+
+    @Override
     public BitSet findUncommittedStreams(long time) {
         BitSet result = new BitSet();
         partitions.forEach(partition -> result.or(partition.findUncommittedStreams(time)));

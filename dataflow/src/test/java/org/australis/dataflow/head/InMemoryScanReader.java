@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.time.Span;
@@ -89,6 +90,11 @@ final class InMemoryScanReader implements ScanReader {
     @Override
     public long findClosedRowsEnd() {
         return Timestamps.END;
+    }
+
+    @Override
+    public List<TableEntry.Stream> listUnreadStreams() {
+        return List.of();
     }
 
     @Override

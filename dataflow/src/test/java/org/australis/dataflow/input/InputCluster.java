@@ -61,7 +61,7 @@ final class InputCluster {
                     "copy",
                     table.definition(),
                     endpoint.capacities().chunkBytes());
-            new InputServer(endpoint, this, (_, report) -> checkpointReports.add(report)).start();
+            new InputServer(endpoint, this, _ -> List.of(), (_, report) -> checkpointReports.add(report)).start();
         }
 
         void offerSegment(EncodedEntry segment) {

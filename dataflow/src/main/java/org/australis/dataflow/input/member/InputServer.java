@@ -1,10 +1,13 @@
 package org.australis.dataflow.input.member;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Scheduler;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.input.wire.InputRequest;
@@ -26,6 +29,7 @@ public final class InputServer {
 
     private final Endpoint endpoint;
     private final LocalPartitions partitions;
+    private final Function<String, List<TableEntry.Stream>> catalogStreamsByTable;
     private final BiConsumer<String, InputRequest.CheckpointReport> checkpointListener;
     private final Map<PartitionId, PartitionPublisher> publishers = new LinkedHashMap<>();
     private final CompletableFuture<Void> firstSubscription = new CompletableFuture<>();
@@ -36,9 +40,11 @@ public final class InputServer {
     public InputServer(
             Endpoint endpoint,
             LocalPartitions partitions,
+            Function<String, List<TableEntry.Stream>> catalogStreamsByTable,
             BiConsumer<String, InputRequest.CheckpointReport> checkpointListener) {
         this.endpoint = endpoint;
         this.partitions = partitions;
+        this.catalogStreamsByTable = catalogStreamsByTable;
         this.checkpointListener = checkpointListener;
     }
 
@@ -66,7 +72,11 @@ public final class InputServer {
             if (publisher != null) {
                 publisher.close();
             }
-            publisher = new PartitionPublisher(endpoint.environment().clock(), view, this::scheduleUrgentTick);
+            publisher = new PartitionPublisher(
+                    endpoint.environment().clock(),
+                    view,
+                    () -> catalogStreamsByTable.apply(request.partition().table()),
+                    this::scheduleUrgentTick);
             view.addObserver(publisher);
             publishers.put(request.partition(), publisher);
         }

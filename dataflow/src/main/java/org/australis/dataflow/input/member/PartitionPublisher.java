@@ -3,6 +3,8 @@ package org.australis.dataflow.input.member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
@@ -16,14 +18,20 @@ import org.australis.transport.session.Session;
 final class PartitionPublisher implements PartitionView.Observer {
     private final Clock clock;
     private final PartitionView view;
+    private final Supplier<List<TableEntry.Stream>> catalogStreams;
     private final Runnable urgentChangeListener;
     private final ArrivalLog arrivals;
     private final List<Subscription> subscriptions = new ArrayList<>();
     private boolean isClosed;
 
-    PartitionPublisher(Clock clock, PartitionView view, Runnable urgentChangeListener) {
+    PartitionPublisher(
+            Clock clock,
+            PartitionView view,
+            Supplier<List<TableEntry.Stream>> catalogStreams,
+            Runnable urgentChangeListener) {
         this.clock = clock;
         this.view = view;
+        this.catalogStreams = catalogStreams;
         this.urgentChangeListener = urgentChangeListener;
         arrivals = new ArrivalLog(view);
     }
@@ -46,7 +54,11 @@ final class PartitionPublisher implements PartitionView.Observer {
                 .toList();
         if (!targets.isEmpty()) {
             InputMessage.Progress progress = ProgressReader.readProgress(view);
-            targets.forEach(subscription -> subscription.sendChanges(view, progress));
+            List<TableEntry.Stream> streams = catalogStreams.get();
+            for (Subscription subscription : targets) {
+                subscription.sendCatalogStreams(streams);
+                subscription.sendChanges(view, progress);
+            }
             arrivals.sealArrivals();
         }
     }

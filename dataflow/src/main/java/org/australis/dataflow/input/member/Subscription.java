@@ -1,8 +1,10 @@
 package org.australis.dataflow.input.member;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
@@ -28,6 +30,7 @@ final class Subscription {
 
     private long nextIndex;
     private long announcedEndIndex;
+    private int knownStreamCount;
     private InputMessage.@Nullable Progress sentProgress;
 
     Subscription(Clock clock, Session session, InputRequest.Subscribe request, ArrivalLog arrivals) {
@@ -35,6 +38,7 @@ final class Subscription {
         this.session = session;
         this.request = request;
         this.arrivals = arrivals;
+        knownStreamCount = request.knownStreamCount();
         membership = new MembershipSender(session);
     }
 
@@ -67,6 +71,13 @@ final class Subscription {
         }
         push = newPush;
         pushIndex = arrivals.getEndIndex();
+    }
+
+    void sendCatalogStreams(List<TableEntry.Stream> streams) {
+        if (streams.size() > knownStreamCount) {
+            session.send(new InputMessage.CatalogStreams(streams.subList(knownStreamCount, streams.size()))::write);
+            knownStreamCount = streams.size();
+        }
     }
 
     void sendChanges(PartitionView view, InputMessage.Progress progress) {

@@ -18,7 +18,8 @@ public sealed interface InputMessage {
         FETCHED_ROWS,
         FETCH_END,
         TRIMMED,
-        FETCH_FAILURE
+        FETCH_FAILURE,
+        CATALOG_STREAMS
     }
 
     void write(WireWriter writer);
@@ -32,6 +33,7 @@ public sealed interface InputMessage {
                         reader.readList(LogEntry.StreamCreation::readStream),
                         reader.readList(_ -> new Fence(reader.readVarLong(), reader.readLong())),
                         reader.readList(Fields::readSpan));
+            case CATALOG_STREAMS -> new CatalogStreams(reader.readList(LogEntry.StreamCreation::readStream));
             case LIVE_ROWS ->
                 new LiveRows(
                         Fields.readSpan(reader),
@@ -65,6 +67,15 @@ public sealed interface InputMessage {
                 writer.writeLong(fence.time());
             });
             writer.writeList(closedSpans, Fields::writeSpan);
+        }
+    }
+
+    /** Further streams of the table, in any region, that the member's catalog lists. A subscriber with an older catalog names them as absent. */
+    record CatalogStreams(List<TableEntry.Stream> addedStreams) implements InputMessage {
+        @Override
+        public void write(WireWriter writer) {
+            MessageHeader.writeType(writer, Type.CATALOG_STREAMS);
+            writer.writeList(addedStreams, LogEntry.StreamCreation::writeStream);
         }
     }
 

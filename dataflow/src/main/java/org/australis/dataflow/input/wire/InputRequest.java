@@ -31,7 +31,8 @@ public sealed interface InputRequest {
                         Fields.readPartition(reader),
                         Selection.read(reader),
                         reader.readVarLong(),
-                        reader.readBoolean());
+                        reader.readBoolean(),
+                        reader.readVarInt());
             case PUSH -> new Push(reader.readBoolean() ? StreamSets.read(reader) : null, reader.readLong());
             case FETCH ->
                 new Fetch(
@@ -52,8 +53,10 @@ public sealed interface InputRequest {
      *
      * @param maxAgeNanos older live spans are announced without their rows
      * @param isUrgent whether changes must not wait for the member's tick
+     * @param knownStreamCount how many of the table's streams the subscriber's catalog lists
      */
-    record Subscribe(PartitionId partition, Selection selection, long maxAgeNanos, boolean isUrgent)
+    record Subscribe(
+            PartitionId partition, Selection selection, long maxAgeNanos, boolean isUrgent, int knownStreamCount)
             implements InputRequest {
         @Override
         public void write(WireWriter writer) {
@@ -62,6 +65,7 @@ public sealed interface InputRequest {
             selection.write(writer);
             writer.writeVarLong(maxAgeNanos);
             writer.writeBoolean(isUrgent);
+            writer.writeVarLong(knownStreamCount);
         }
     }
 
