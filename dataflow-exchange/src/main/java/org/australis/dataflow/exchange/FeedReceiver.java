@@ -109,6 +109,15 @@ public final class FeedReceiver {
         memory = newMemory;
     }
 
+    boolean areReplicasInOneRegion() {
+        return selector.getReplicaNames().stream()
+                        .filter(endpoint.config()::hasNode)
+                        .map(name -> endpoint.config().getNode(name).region())
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
     void configureSession(Session session) {
         if (memory != null) {
             session.limitMessageMemory(memory);

@@ -67,8 +67,9 @@ final class Upstream implements SessionHandler {
         closeNanos = createdNanos;
         session = endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this);
         receiver.configureSession(session);
-        // The replicas of a stage are in different regions, but a region's input may be reachable only through a relay.
-        if (receiver.getFeedId() instanceof FeedId.Scan) {
+        // One failed link cuts off a feed that has no replica in a second region, and a search for a relay takes
+        // seconds.
+        if (receiver.getFeedId() instanceof FeedId.Scan || receiver.areReplicasInOneRegion()) {
             session.keepStandbyRelays();
         }
     }
