@@ -37,6 +37,8 @@ final class Lane {
     private long dueEnd = Timestamps.BEGINNING;
     private long skippedEnd = Timestamps.BEGINNING;
     private long lastStepNanos;
+    private double lastStepDuration;
+    private long nextSearchNanos = Long.MIN_VALUE;
 
     /** Creates a lane that has lacked nothing. */
     Lane(long lookback, long cursor, long outputFrom) {
@@ -100,6 +102,19 @@ final class Lane {
         return lastStepNanos;
     }
 
+    /**
+     * Returns how far a plan examines the coverage, whose cost must not grow with the lane's lag. A fetching lane only checks that
+     * its step still holds.
+     */
+    long findPlanLimit(long minDuration) {
+        if (state == State.FETCHING) {
+            return cursor + 1;
+        }
+        return cursor == Timestamps.BEGINNING
+                ? Timestamps.END
+                : Timestamps.add(cursor, Math.max(minDuration, (long) (2 * lastStepDuration)));
+    }
+
     /** Returns the streams for which the lane does not wait. */
     BitSet getOmittedStreams() {
         return omittedStreams;
@@ -128,6 +143,13 @@ final class Lane {
         skippedEnd = Math.max(skippedEnd, end);
     }
 
+    /** Returns true at most once per {@code intervalNanos}. */
+    boolean tryBeginSearch(long nowNanos, long intervalNanos) {
+        boolean isDue = nowNanos >= nextSearchNanos;
+        nextSearchNanos = isDue ? nowNanos + intervalNanos : nextSearchNanos;
+        return isDue;
+    }
+
     void awaitStreams(BitSet streams) {
         omittedStreams = StreamSets.computeDifference(omittedStreams, streams);
     }
@@ -143,6 +165,7 @@ final class Lane {
             absences.addSpan(run.streams(), run.from(), run.to());
             omittedStreams = run.streams();
         }
+        lastStepDuration = (double) to - (double) cursor;
         cursor = to;
         lastStepNanos = nowNanos;
         absences.removeRunsBefore(getLookbackStart());

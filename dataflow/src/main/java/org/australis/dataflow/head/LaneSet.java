@@ -31,6 +31,9 @@ final class LaneSet {
 
     private static final int MAX_SNAPSHOT_COUNT = 2;
 
+    /** The search for buffered input ahead of a fetching lane examines all of its overdue input. */
+    private static final long SEARCH_INTERVAL_NANOS = HORIZON / 200;
+
     private static final Comparator<Lane> LANE_ORDER = Comparator.comparingLong(Lane::getFrontier)
             .thenComparing(lane -> lane.getCursor() < lane.getDueEnd() || !lane.hasSkippedInput())
             .thenComparingInt(Lane::getNumber);
@@ -147,8 +150,9 @@ final class LaneSet {
             long limit = Math.min(input.getStableFrontier(), warmUpEnd);
             return from < limit ? new StepPlan(from, limit, StreamSets.EMPTY, false, limit < warmUpEnd) : null;
         }
+        long planLimit = Math.min(warmUpEnd, lane.findPlanLimit(HORIZON / 8));
         if (from < lane.getDueEnd()) {
-            return planDueStep(lane, input.findCoverage(from, Math.min(lane.getDueEnd(), warmUpEnd)));
+            return planDueStep(lane, input.findCoverage(from, Math.min(lane.getDueEnd(), planLimit)));
         }
         long liveFrontier = input.getLiveFrontier();
         if (from >= liveFrontier || !isStableLaneLate()) {
@@ -157,7 +161,7 @@ final class LaneSet {
         if (!StreamSets.isSubset(input.findCoverage(from, from + 1).unavailable(), lane.getOmittedStreams())) {
             return null;
         }
-        LaneInput.Coverage coverage = input.findCoverage(from, Math.min(liveFrontier, warmUpEnd));
+        LaneInput.Coverage coverage = input.findCoverage(from, Math.min(liveFrontier, planLimit));
         BitSet absentStreams = isRestoringHistory(lane)
                 ? coverage.unavailable()
                 : StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams());
@@ -318,7 +322,10 @@ final class LaneSet {
             return createFork(parent, dueEnd, lookback, dueEnd);
         }
         if (!isWaitingForInput(parent)) {
-            long bufferedFrom = parent.getState() == Lane.State.FETCHING ? findBufferedStart(due) : Timestamps.END;
+            long bufferedFrom =
+                    parent.getState() == Lane.State.FETCHING && parent.tryBeginSearch(nowNanos, SEARCH_INTERVAL_NANOS)
+                            ? findBufferedStart(due)
+                            : Timestamps.END;
             // A new lane that fetches at its own start would be forked there again and again.
             boolean isRepeated = bufferedFrom == parent.getFrontier() && parent.getCursor() < parent.getDueEnd();
             return bufferedFrom == Timestamps.END || isRepeated
