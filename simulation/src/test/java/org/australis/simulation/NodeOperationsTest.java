@@ -112,12 +112,13 @@ class NodeOperationsTest {
         SimulatedProcess survivor = script.world.getProcess(replicas.getLast());
         String directory =
                 SimulatedCluster.getRecordDirectory(script.cluster.getCatalog().get(QueryEntry.KIND, "amounts"));
+        // The repair waits for the only intact replica.
+        script.world.getProcess(replicas.getFirst()).pause();
         survivor.getDisk().listFiles().stream()
                 .filter(path -> path.startsWith(directory))
                 .forEach(survivor.getEnvironment().storage()::delete);
         script.world.runFor(SECOND);
-        // The repair waits for the only intact replica.
-        script.world.getProcess(replicas.getFirst()).pause();
+
         survivor.restart();
         script.world.runFor(2 * SECOND);
 

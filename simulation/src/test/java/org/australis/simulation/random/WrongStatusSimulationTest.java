@@ -8,7 +8,6 @@ import org.australis.simulation.invariant.ViolationError;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -24,7 +23,6 @@ class WrongStatusSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N446", withExceptions = AssertionError.class)
     void stateIsNotStalledWhileASiteIsReachable() {
         verifySeed(7500131, Severity.WRONG_STATUS);
     }
