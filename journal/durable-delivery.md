@@ -30,14 +30,17 @@ Trusting the file after a reboot has a price: [N830](bugs/N830-undetected-rollba
 
 ## Cost
 
-Six nodes in three regions on four shared cores, 24 filter queries with two replicas, one segment per 100 ms, eight HTTP subscribers. Three alternating runs of 15 s.
+Six nodes in three regions on four shared cores, 24 filter queries with two replicas, one segment per 104 ms, eight HTTP subscribers. Three alternating runs of 15 s.
 
 | | Before | After |
 |---|---|---|
-| Fsyncs per second, all nodes | 78, 80, 78 | 99, 101, 102 |
-| Stable latency, 99th percentile, ms | 149, 151, 155 | 149, 171, 192 |
-| Median, ms | 40, 48, 133 | 129, 52, 96 |
-| Tentative rows | 0 | 0 |
+| Fsyncs per second, all nodes | 77, 79, 78 | 96, 94, 96 |
+| Stable latency, median, ms | 77, 83, 73 | 85, 84, 81 |
+| 99th percentile, ms | 133, 136, 143 | 164, 135, 159 |
+| Tentative rows | 0, 0, 0 | 0, 0, 0 |
+
+A first series at exactly 100 ms gave medians of 40 to 133 ms on both sides: it measured the phase of the members' tick. The bound is 40 fsyncs per second and node.
+The cost on 36 or 300 nodes that share one disk was not measured.
 
 ## Tests
 

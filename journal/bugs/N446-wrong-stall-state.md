@@ -10,4 +10,4 @@ Status: open
   - 7500185: a source whose clock is ahead has sent the first boundary of all current spans, so new output has old origins. `isOutputOverdue` then holds although output arrives.
   - 7501304 and 7501556: the check appears wrong. Input did arrive, from a restarted source and after a storm of 0.9 s. In 7501556 `stalled` came 2.2 s after the last input.
 - **Fix.** Not attempted. A later report would hide the first case, but delay every true stall.
-- **Test.** `WrongStatusSimulationTest`, expected to fail, runs `australis soak 7500131 1`.
+- **Test.** `FalseStallTest`, expected to fail, has the faults of 7500131 and fails on about half of its seeds. That seed itself passed or failed with each change of the schedule.

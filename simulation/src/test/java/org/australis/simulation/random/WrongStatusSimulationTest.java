@@ -22,11 +22,6 @@ class WrongStatusSimulationTest {
         verifySeed(seed, Severity.WRONG_STATUS);
     }
 
-    @Test
-    void stateIsNotStalledWhileASiteIsReachable() {
-        verifySeed(7500131, Severity.WRONG_STATUS);
-    }
-
     private static void verifySeed(long seed, Severity expectedSeverity) {
         Throwable failure = catchThrowable(() -> new RandomSimulation(seed, FaultKind.ALL, true).run());
 

@@ -1,0 +1,45 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.australis.core.time.Timestamps.MILLISECOND;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import org.australis.simulation.invariant.Violation;
+import org.australis.simulation.invariant.ViolationError;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedProcess;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class FalseStallTest {
+    /** The healed link retransmits after a random delay, so one seed would not reliably show a false stall. */
+    @Test
+    @ExpectedToFail(value = "N446", withExceptions = AssertionError.class)
+    void stateIsNotStalledWhenAReplicaRestartsJustAfterTheLinkToItsPeerHeals() {
+        for (long seed = 1; seed <= 16; seed++) {
+            Simulation simulation = new Simulation(seed, new Topology(2, 2, 1), List.of(Scenarios.TUMBLE));
+            SimulatedProcess replica = Scenarios.getNode(
+                    simulation,
+                    simulation
+                            .getCluster()
+                            .listReplicas(Scenarios.TUMBLE.name(), -1)
+                            .getFirst());
+            simulation.getNetwork().isolate("r2");
+            simulation.runFor(1400 * MILLISECOND);
+            simulation.getNetwork().heal();
+            simulation.runFor(100 * MILLISECOND);
+            replica.crash();
+            replica.restart();
+            simulation.runFor(5 * SECOND);
+
+            Throwable failure = catchThrowable(simulation::verify);
+
+            if (failure != null && ViolationError.findSeverity(failure) != Violation.Severity.WRONG_STATUS) {
+                throw new IllegalStateException("only a wrong status is an expected failure", failure);
+            }
+            assertThat(failure).isNull();
+        }
+    }
+}
