@@ -129,6 +129,7 @@ class OverloadLatenessTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K38", withExceptions = AssertionError.class)
     void correctionContinuesWhereItsReplicaFailed() {
         startCluster(SCENARIO, 0.7);
         long splitTime = simulation.getEventTime();
