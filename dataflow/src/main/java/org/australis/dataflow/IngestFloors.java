@@ -1,5 +1,8 @@
 package org.australis.dataflow;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -38,6 +42,9 @@ final class IngestFloors {
     private final LocalPartitions partitions;
     private final ConsumerCheckpoints checkpoints;
 
+    /** The start of each scan in each region, which takes a pass over its streams. */
+    private final IdentityHashMap<QueryStreams.Scan, Map<String, Long>> startsByScan = new IdentityHashMap<>();
+
     IngestFloors(Endpoint endpoint, Catalog catalog, LocalPartitions partitions, ConsumerCheckpoints checkpoints) {
         this.endpoint = endpoint;
         this.catalog = catalog;
@@ -50,17 +57,19 @@ final class IngestFloors {
     }
 
     void updateFloors(Map<Long, DeployedQuery> queries) {
+        Set<QueryStreams.Scan> usedScans = Collections.newSetFromMap(new IdentityHashMap<>());
 
         for (PartitionEntry partition : catalog.getSnapshot().list(PartitionEntry.KIND)) {
             PartitionView view = partitions.findStoredPartition(partition.id());
             if (view != null) {
                 long floor = Timestamps.END;
                 for (DeployedQuery query : queries.values()) {
-                    floor = Math.min(floor, findFloor(query, partition.id()));
+                    floor = Math.min(floor, findFloor(query, partition.id(), usedScans));
                 }
                 view.setConsumerFloor(floor);
             }
         }
+        startsByScan.keySet().retainAll(usedScans);
     }
 
     void shareReports() {
@@ -82,12 +91,16 @@ final class IngestFloors {
         }
     }
 
-    private long findFloor(DeployedQuery query, PartitionId partition) {
+    private long findFloor(DeployedQuery query, PartitionId partition, Set<QueryStreams.Scan> usedScans) {
         long floor = Timestamps.END;
         for (int scan = 0; scan < query.getEntry().scans().size() && query.holdsInput(); scan++) {
             if (query.getScan(scan).table().equals(partition.table())) {
                 // The catalog lists a new stream before the log has it.
-                long streamStart = query.getStreams().scans().get(scan).findStart(partition.region());
+                QueryStreams.Scan streams = query.getStreams().scans().get(scan);
+                usedScans.add(streams);
+                long streamStart = startsByScan
+                        .computeIfAbsent(streams, _ -> new HashMap<>())
+                        .computeIfAbsent(partition.region(), streams::findStart);
                 QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
                 int stage = query.findConsumerStage(step);
                 long scanStart = query.getEntry().computeInputStart(step);

@@ -18,7 +18,7 @@ public interface PartitionView {
     /** The origin of input that starts no deadline: backlog, and empty spans of a closed or paused stream. */
     long NO_ORIGIN = Long.MIN_VALUE;
 
-    /** For how long after its origin an arrival is remembered. */
+    /** For how long an arrival is remembered. */
     long ARRIVAL_HISTORY_NANOS = 5 * Timestamps.SECOND;
 
     /** One stream. The getters return its current state in constant time. */
@@ -77,9 +77,10 @@ public interface PartitionView {
      * A span that has become readable for the first time, and that starts a deadline.
      *
      * @param originNanos when the source first sent it, on the local monotonic clock
+     * @param arrivalNanos when it became readable, on the same clock
      * @param maxRowCount the rows of the segment that it is part of
      */
-    record LiveArrival(StreamSpan span, long originNanos, int maxRowCount) {}
+    record LiveArrival(StreamSpan span, long originNanos, long arrivalNanos, int maxRowCount) {}
 
     /** Some rows of a segment of {@code streams}. In a table without a stream column, that is one stream. */
     record StreamRows(BitSet streams, Batch rows) {}

@@ -81,7 +81,7 @@ final class FetchPlanner {
         }
         if (readAhead != null && backlogFetcher.isIdle()) {
             StreamSpan span = readAhead.span();
-            InputBuffer.Gap gap = buffer.findGap(span, readAhead.filter());
+            Gap gap = buffer.findGap(span, readAhead.filter());
             long gapStart = gap.streams().isEmpty() ? gap.to() : span.from();
             if (gapStart < span.to() && countBufferedBytes(readAhead, gapStart) < maxBytes) {
                 fetchGap(readAhead, gapStart, version, maxBytes);
@@ -125,11 +125,11 @@ final class FetchPlanner {
     private void fetchGap(PartitionRead read, long from, SelectionVersion version, long maxBytes) {
         Fetcher fetcher = getFetcher(read);
         boolean isCommittedOnly = read.filter().isCommittedOnly();
-        List<InputBuffer.Gap> gaps = listConsecutiveGaps(read, from);
+        List<Gap> gaps = listConsecutiveGaps(read, from);
         for (MemberLink link : fetcher.orderLinks(links.listResponsiveLinks())) {
             BitSet heldStreams = findHeldStreams(link, read, from);
             if (heldStreams.intersects(gaps.getFirst().streams())) {
-                heldStreams.and(gaps.stream().map(InputBuffer.Gap::streams).reduce(new BitSet(), BitSets::uniteSets));
+                heldStreams.and(gaps.stream().map(Gap::streams).reduce(new BitSet(), BitSets::uniteSets));
                 StreamSpan span = new StreamSpan(
                         link.getSession().getMapping().toMemberIndexes(heldStreams),
                         from,
@@ -150,12 +150,12 @@ final class FetchPlanner {
         }
     }
 
-    private List<InputBuffer.Gap> listConsecutiveGaps(PartitionRead read, long from) {
-        List<InputBuffer.Gap> gaps = new ArrayList<>();
+    private List<Gap> listConsecutiveGaps(PartitionRead read, long from) {
+        List<Gap> gaps = new ArrayList<>();
         for (long cursor = from;
                 cursor < read.span().to() && gaps.size() < MAX_JOINED_GAP_COUNT;
                 cursor = gaps.getLast().to()) {
-            InputBuffer.Gap gap = buffer.findGap(
+            Gap gap = buffer.findGap(
                     new StreamSpan(read.span().streams(), cursor, read.span().to()), read.filter());
             if (gap.streams().isEmpty()) {
                 break;

@@ -2,11 +2,12 @@ package org.australis.dataflow.input;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
@@ -17,8 +18,6 @@ import org.australis.ingest.state.StreamSpan;
  * because members cut segments differently; a read takes each stream and instant from one of them.
  */
 final class InputBuffer {
-    /** The streams that are not buffered from some time up to {@code to}. All others are. */
-    record Gap(BitSet streams, long to) {}
 
     /** What a read takes from one block. */
     record Part(RowBlock block, StreamSpan span) {}
@@ -41,8 +40,13 @@ final class InputBuffer {
 
     private final Map<Lookup, List<Part>> partsByLookup = new HashMap<>();
 
-    /** No block has an earlier selection. */
-    private long minVersion = Long.MAX_VALUE;
+    private final TreeMap<Long, Integer> blockCountsByVersion = new TreeMap<>();
+
+    /**
+     * The empty spans and the blocks of a selection version or later ones, in any state. A set is built at its first use and then
+     * maintained, so a lookup costs one search per group of streams, however many blocks follow.
+     */
+    private final TreeMap<Long, StreamSpanSet> coverageByVersion = new TreeMap<>();
 
     /** Must follow each change of a session, which can change the state of its blocks. */
     void clearResults() {
@@ -57,6 +61,11 @@ final class InputBuffer {
             index--;
         }
         blocks.add(index, block);
+        blockCountsByVersion.merge(block.getVersion().number(), 1, Integer::sum);
+        coverageByVersion
+                .headMap(block.getVersion().number(), true)
+                .values()
+                .forEach(coverage -> coverage.addSpan(block.getSpan()));
         updateSummaries(index);
     }
 
@@ -64,6 +73,7 @@ final class InputBuffer {
         int index = blocks.indexOf(block);
         blocks.remove(index);
         updateSummaries(index);
+        removeCoverage(block);
     }
 
     /** Removes and returns the blocks that end by {@code time}. */
@@ -75,6 +85,7 @@ final class InputBuffer {
         if (!removedBlocks.isEmpty()) {
             blocks.removeIf(block -> block.getSpan().to() <= time);
             updateSummaries(0);
+            removedBlocks.forEach(this::removeCoverage);
         }
         return removedBlocks;
     }
@@ -83,7 +94,10 @@ final class InputBuffer {
     void addEmptySpans(List<StreamSpan> spans) {
         boolean hasChanged = false;
         for (StreamSpan span : spans) {
-            hasChanged |= !emptySpans.addSpan(span).isEmpty();
+            if (!emptySpans.addSpan(span).isEmpty()) {
+                hasChanged = true;
+                coverageByVersion.values().forEach(coverage -> coverage.addSpan(span));
+            }
         }
         if (hasChanged) {
             emptySpans.mergeGroups();
@@ -93,7 +107,43 @@ final class InputBuffer {
 
     /** Returns which streams of {@code span} are not buffered at its start, and up to when that stays so. */
     Gap findGap(StreamSpan span, BlockFilter filter) {
-        return getOrCompute(gapsByLookup, span, filter, this::computeGap);
+        return filter.isCommittedOnly()
+                ? getOrCompute(gapsByLookup, span, filter, this::computeGap)
+                : coverageByVersion
+                        .computeIfAbsent(findFirstVersion(filter), this::buildCoverage)
+                        .findGap(span);
+    }
+
+    /** Joins the groups of streams whose coverage has become equal. Call it periodically. */
+    void compactCoverage() {
+        coverageByVersion.values().forEach(StreamSpanSet::mergeGroups);
+    }
+
+    /** Returns the same value for all filters that accept the same selections of the present blocks. */
+    private long findFirstVersion(BlockFilter filter) {
+        return Objects.requireNonNullElse(blockCountsByVersion.ceilingKey(filter.minVersion()), Long.MAX_VALUE);
+    }
+
+    private StreamSpanSet buildCoverage(long minVersion) {
+        StreamSpanSet coverage = emptySpans.createCopy();
+        blocks.stream()
+                .filter(new BlockFilter(minVersion, false)::acceptsBlock)
+                .forEach(block -> coverage.addSpan(block.getSpan()));
+        return coverage;
+    }
+
+    /** Subtracts a removed block, except where other blocks or empty spans overlap it. */
+    private void removeCoverage(RowBlock block) {
+        long version = block.getVersion().number();
+        if (blockCountsByVersion.computeIfPresent(version, (_, count) -> count == 1 ? null : count - 1) == null) {
+            coverageByVersion.remove(version);
+        }
+        coverageByVersion.headMap(version, true).forEach((minVersion, coverage) -> {
+            coverage.removeSpan(block.getSpan());
+            emptySpans.intersectSpan(block.getSpan()).forEach(coverage::addSpan);
+            listBlocks(block.getSpan(), new BlockFilter(minVersion, false))
+                    .forEach(other -> coverage.addSpan(other.getSpan()));
+        });
     }
 
     private <T> T getOrCompute(
@@ -105,7 +155,7 @@ final class InputBuffer {
             results.clear();
         }
         return results.computeIfAbsent(
-                new Lookup(span, Math.max(minVersion, filter.minVersion()), filter.isCommittedOnly()),
+                new Lookup(span, findFirstVersion(filter), filter.isCommittedOnly()),
                 _ -> computation.apply(span, filter));
     }
 
@@ -186,13 +236,12 @@ final class InputBuffer {
 
     private void updateSummaries(int firstIndex) {
         clearResults();
-        minVersion = firstIndex == 0 ? Long.MAX_VALUE : minVersion;
+
         maxEnds.size(blocks.size());
         long maxEnd = firstIndex == 0 ? Timestamps.BEGINNING : maxEnds.getLong(firstIndex - 1);
         for (int index = firstIndex; index < blocks.size(); index++) {
             maxEnd = Math.max(maxEnd, blocks.get(index).getSpan().to());
             maxEnds.set(index, maxEnd);
-            minVersion = Math.min(minVersion, blocks.get(index).getVersion().number());
         }
     }
 }

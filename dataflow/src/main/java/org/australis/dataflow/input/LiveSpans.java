@@ -31,7 +31,7 @@ final class LiveSpans {
 
     void removeExpired(long nowNanos) {
         while (!entries.isEmpty()
-                && nowNanos - entries.getFirst().originNanos() > PartitionView.ARRIVAL_HISTORY_NANOS) {
+                && nowNanos - entries.getFirst().reportNanos() > PartitionView.ARRIVAL_HISTORY_NANOS) {
             reportedSpans.removeSpan(entries.removeFirst().span());
         }
         reportedSpans.mergeGroups();

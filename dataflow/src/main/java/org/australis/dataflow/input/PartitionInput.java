@@ -10,6 +10,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.dataflow.input.wire.StreamGroup;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     private final FetchPlanner fetches;
     private final List<PartitionReader> readers = new ArrayList<>();
     private final List<InputRequest.CheckpointReport> unsentReports = new ArrayList<>();
+    private @Nullable StreamSpanSet heldSpans;
     private int knownStreamCount;
 
     PartitionInput(
@@ -68,6 +70,22 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
         return readers;
     }
 
+    /** Returns what the members hold, committed or not, that were responsive at the last poll or later. */
+    StreamSpanSet getHeldSpans() {
+        if (heldSpans == null) {
+            heldSpans = new StreamSpanSet();
+            for (MemberLink link : links.listResponsiveLinks()) {
+                for (StreamGroup group : link.getSession().getGroups()) {
+                    heldSpans.addSpan(new StreamSpan(group.streams(), Timestamps.BEGINNING, group.committedFrontier()));
+                    for (Span span : group.uncommittedSpans()) {
+                        heldSpans.addSpan(new StreamSpan(group.streams(), span.from(), span.to()));
+                    }
+                }
+            }
+        }
+        return heldSpans;
+    }
+
     void addReader(PartitionReader reader) {
         readers.add(reader);
         links.listLinks().forEach(link -> reader.applySession(link.getSession()));
@@ -106,6 +124,8 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
             neededFrom = Math.min(neededFrom, reader.getNeededFrom());
         }
         liveSpans.removeExpired(nowNanos);
+        buffer.compactCoverage();
+        heldSpans = null;
         if (!readers.isEmpty()) {
             buffer.removeBlocksBefore(neededFrom).forEach(memory::releaseBlock);
             links.updateLinks(streams, neededFrom, dueFrontier, liveSpans);
@@ -136,6 +156,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     @Override
     public void onSessionChange(InputSession session) {
         buffer.clearResults();
+        heldSpans = null;
         buffer.addEmptySpans(session.getGroups().stream()
                 .filter(group -> !group.activity().expectsInput())
                 .map(group -> new StreamSpan(group.streams(), group.rowsEnd(), group.committedFrontier()))

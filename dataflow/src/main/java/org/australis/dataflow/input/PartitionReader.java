@@ -6,7 +6,6 @@ import java.util.Map;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
-import org.australis.dataflow.input.wire.StreamGroup;
 import org.australis.ingest.state.StreamSpan;
 
 /** What one scan knows of its streams in one partition. */
@@ -123,26 +122,15 @@ final class PartitionReader {
 
     /** See {@link ScanReader#findCoverage}. */
     InputCoverage findCoverage(long from, long limit, BlockFilter filter) {
-        InputBuffer.Gap gap = input.getBuffer().findGap(new StreamSpan(streams, from, limit), filter);
+        Gap gap = input.getBuffer().findGap(new StreamSpan(streams, from, limit), filter);
         if (gap.streams().isEmpty()) {
             return new InputCoverage(gap.to(), streams, gap.streams());
         }
-        StreamSpanSet absentSpans = StreamSpanSet.copyOf(new StreamSpan(gap.streams(), from, gap.to()));
-        for (MemberLink link : input.getLinks().listResponsiveLinks()) {
-            for (StreamGroup group : link.getSession().getGroups()) {
-                if (group.getLiveFrontier() > from) {
-                    absentSpans.removeSpan(
-                            new StreamSpan(group.streams(), Timestamps.BEGINNING, group.committedFrontier()));
-                    group.uncommittedSpans()
-                            .forEach(span ->
-                                    absentSpans.removeSpan(new StreamSpan(group.streams(), span.from(), span.to())));
-                }
-            }
-        }
+        Gap absence = input.getHeldSpans().findGap(new StreamSpan(gap.streams(), from, gap.to()));
         return new InputCoverage(
-                absentSpans.findChange(from, gap.to()),
+                absence.to(),
                 BitSets.subtractSet(streams, gap.streams()),
-                BitSets.subtractSet(gap.streams(), absentSpans.findStreams(from)));
+                BitSets.subtractSet(gap.streams(), absence.streams()));
     }
 
     /** Returns the streams that no member is known to have committed up to {@code time}. */

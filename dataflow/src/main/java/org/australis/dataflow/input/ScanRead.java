@@ -55,7 +55,7 @@ final class ScanRead {
             for (PartitionRead read : partitionReads) {
                 InputBuffer buffer = read.reader().getInput().getBuffer();
                 end = sizer.addBlocks(buffer, new StreamSpan(read.span().streams(), from, end), read.filter());
-                InputBuffer.Gap gap = buffer.findGap(new StreamSpan(read.span().streams(), from, end), read.filter());
+                Gap gap = buffer.findGap(new StreamSpan(read.span().streams(), from, end), read.filter());
                 if (!gap.streams().isEmpty()) {
                     return false;
                 }

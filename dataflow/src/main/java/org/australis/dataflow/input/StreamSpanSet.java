@@ -19,6 +19,10 @@ final class StreamSpanSet {
         Group(BitSet streams) {
             this.streams = streams;
         }
+
+        void addSpansOf(Group other) {
+            other.spans.toList().forEach(span -> spans.add(span.from(), span.to()));
+        }
     }
 
     /** Their streams are disjoint, and their spans are not empty. */
@@ -28,6 +32,12 @@ final class StreamSpanSet {
         StreamSpanSet set = new StreamSpanSet();
         set.addGroup(span.streams()).spans.add(span.from(), span.to());
         return set;
+    }
+
+    StreamSpanSet createCopy() {
+        StreamSpanSet copy = new StreamSpanSet();
+        groups.forEach(group -> copy.addGroup(group.streams).addSpansOf(group));
+        return copy;
     }
 
     boolean isEmpty() {
@@ -94,6 +104,25 @@ final class StreamSpanSet {
         return change;
     }
 
+    /** Returns the streams of {@code span} that are not in the set at its start, and up to when that stays so. */
+    Gap findGap(StreamSpan span) {
+        BitSet absentStreams = BitSets.copySet(span.streams());
+        long change = span.to();
+        for (Group group : groups) {
+            if (group.streams.intersects(span.streams())) {
+                long end = group.spans.findContiguousEnd(span.from());
+                if (end > span.from()) {
+                    absentStreams.andNot(group.streams);
+                    change = Math.min(change, end);
+                } else {
+                    change =
+                            group.spans.findGaps(span.from(), change).getFirst().to();
+                }
+            }
+        }
+        return new Gap(absentStreams, change);
+    }
+
     /** Joins the groups that have equal spans. */
     void mergeGroups() {
         Map<List<Span>, Group> groupsBySpans = new HashMap<>();
@@ -135,8 +164,7 @@ final class StreamSpanSet {
     /** Moves the streams of {@code group} that are not among {@code keptStreams} to a new group. */
     private void splitGroup(Group group, BitSet keptStreams) {
         if (!BitSets.isSubset(group.streams, keptStreams)) {
-            Group rest = addGroup(BitSets.subtractSet(group.streams, keptStreams));
-            group.spans.toList().forEach(span -> rest.spans.add(span.from(), span.to()));
+            addGroup(BitSets.subtractSet(group.streams, keptStreams)).addSpansOf(group);
             group.streams = BitSets.intersectSets(group.streams, keptStreams);
         }
     }

@@ -291,6 +291,18 @@ class InputProtocolTest {
         assertThat(cluster.service.getStatistics().fetchedBytes()).isZero();
     }
 
+    @Test
+    void liveRowsThatReachTheMemberLateAreStillPushed() {
+        ScanReader reader = cluster.openReader();
+        world.runFor(10 * SECOND);
+
+        first.commitDelayedSegment(COMMITTED_SEGMENT, 6 * SECOND);
+        world.runFor(SECOND / 4);
+
+        assertThat(cluster.liveSpans).containsExactly(new StreamSpan(BOTH_STREAMS, 0, 10));
+        assertThat(listRows(readBuffered(reader, 10, false))).containsExactly(COMMITTED_ROW);
+    }
+
     private InputRows readOffer(ScanReader reader) {
         first.offerSegment(OFFERED_SEGMENT);
         world.runFor(SECOND);

@@ -410,8 +410,9 @@ public final class MemberView implements PartitionView {
             notifyArrival(new LiveArrival(
                     new StreamSpan(indexes, part.from(), finiteEnd),
                     segment.abandoned() ? NO_ORIGIN : originNanos,
+                    now,
                     segment.rowCount()));
-            notifyArrival(new LiveArrival(new StreamSpan(indexes, finiteEnd, part.to()), NO_ORIGIN, 0));
+            notifyArrival(new LiveArrival(new StreamSpan(indexes, finiteEnd, part.to()), NO_ORIGIN, now, 0));
         }
     }
 

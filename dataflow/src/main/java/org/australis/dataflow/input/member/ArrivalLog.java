@@ -73,6 +73,7 @@ final class ArrivalLog {
                                 span.from(),
                                 span.to()),
                         Math.min(earlier.originNanos(), arrival.originNanos()),
+                        arrival.arrivalNanos(),
                         earlier.maxRowCount() + arrival.maxRowCount()));
     }
 
@@ -87,7 +88,7 @@ final class ArrivalLog {
     void removeExpired(long nowNanos) {
         int expiredCount = 0;
         while (expiredCount < arrivals.size()
-                && nowNanos - arrivals.get(expiredCount).originNanos() > PartitionView.ARRIVAL_HISTORY_NANOS) {
+                && nowNanos - arrivals.get(expiredCount).arrivalNanos() > PartitionView.ARRIVAL_HISTORY_NANOS) {
             expiredCount++;
         }
         arrivals.subList(0, expiredCount).clear();

@@ -106,7 +106,7 @@ final class Subscription {
         StreamSpan span = arrival.span();
         boolean isRepeated = nextIndex < announcedEndIndex;
         announcedEndIndex = Math.max(announcedEndIndex, nextIndex + 1);
-        boolean isRecent = clock.monotonicNanos() - arrival.originNanos() <= request.maxAgeNanos();
+        boolean isRecent = clock.monotonicNanos() - arrival.arrivalNanos() <= request.maxAgeNanos();
         BitSet pushedStreams = new BitSet();
         if (isRecent && (nextIndex >= pushIndex || span.to() > push.from())) {
             pushedStreams =

@@ -51,7 +51,7 @@ public sealed interface InputRequest {
     /**
      * Starts an input session, whose selection never changes. It gets rows only after a {@link Push}.
      *
-     * @param maxAgeNanos older live spans are announced without their rows
+     * @param maxAgeNanos live spans that the member has had for longer are announced without their rows
      * @param isUrgent whether changes must not wait for the member's tick
      * @param knownStreamCount how many of the table's streams the subscriber's catalog lists
      */
