@@ -1,14 +1,16 @@
 # Journal
 
-One file per design decision: the problem, the options, the measurements and what failed. A file whose name begins with an id, such as
-`N12` or `K3`, describes one bug: who found it, its cause, its fix and its test. The [known issues](../docs/known-issues.md) list the open ones.
+One file per design decision: the problem, the options, the measurements and what failed. Each file in [bugs](bugs) begins with an id, such as
+`N12` or `K3`, and describes one bug: who found it, its cause, its fix and its test. The [known issues](../docs/known-issues.md) list the open ones.
 
 | File | Decision |
 |---|---|
+| [agent-continuity](agent-continuity.md) | The agent proves continuity |
 | [alert-lifecycle](alert-lifecycle.md) | The alert lifecycle |
 | [alert-tolerances](alert-tolerances.md) | One trigger per transient; state files across a replacement |
 | [astronomy-functions](astronomy-functions.md) | Astronomy functions and regular expressions |
 | [backlog-priority](backlog-priority.md) | Backlog runs on spare capacity |
+| [backlog-transfer](backlog-transfer.md) | An ingest backlog is compressed, striped, and yields to live segments |
 | [baseline](baseline.md) | The baseline |
 | [calcite-front-end](calcite-front-end.md) | How much of Calcite to use |
 | [catalog-large-values](catalog-large-values.md) | Large catalog values as small entries |
@@ -18,37 +20,45 @@ One file per design decision: the problem, the options, the measurements and wha
 | [clock-skew](clock-skew.md) | Input that is dated ahead of the clock |
 | [clustering](clustering.md) | Clustering detections in time and value |
 | [cold-start-and-overload](cold-start-and-overload.md) | Cold start, overload, and the cost of a boundary |
-| [confirmation](confirmation.md) | Complete output is confirmed, not computed again |
 | [commit-path](commit-path.md) | Ingest commits run in the foreground, on one stream |
+| [confirmation](confirmation.md) | Complete output is confirmed, not computed again |
 | [console](console.md) | The console and the cause of a wait |
+| [copies-of-large-messages](copies-of-large-messages.md) | Copies of large messages |
 | [damaged-blocks](damaged-blocks.md) | Repairing one block of a record |
 | [delay-budget](delay-budget.md) | The delay budget |
 | [delay-policy](delay-policy.md) | After the first timeout: process at once, or delay every bucket |
 | [deployed-benchmark](deployed-benchmark.md) | Sky Watch against a deployed cluster |
 | [differential-testing](differential-testing.md) | Comparing random queries with DuckDB |
+| [durable-delivery](durable-delivery.md) | The delivered frontier is durable |
 | [event-loop](event-loop.md) | The event loop |
 | [exact-sums](exact-sums.md) | Exact sums |
 | [expression-code-generation](expression-code-generation.md) | Expression code generation |
 | [fail-stop](fail-stop.md) | Stopping after an escaped exception |
 | [failed-queries](failed-queries.md) | Failed replicas, lost state, and continuing without a gap |
 | [failure-detector](failure-detector.md) | One failure detector per peer |
+| [fences](fences.md) | Fences: what limits a query, and what a statement may block |
 | [file-input](file-input.md) | File input |
 | [fork-and-rejoin](fork-and-rejoin.md) | A forked table is read once |
 | [freshness-check](freshness-check.md) | Checking freshness |
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
+| [head-placement](head-placement.md) | Selections and the placement of heads |
+| [heads](heads.md) | One SUnion per query: heads |
 | [highest-rate](highest-rate.md) | The highest rate of one machine |
+| [incomparable-versions](incomparable-versions.md) | Two versions of a span at a subscriber; the deletion of bridges |
 | [independent-check](independent-check.md) | Independent check of the promises |
 | [ingest-commit-rule](ingest-commit-rule.md) | When input may become stable |
 | [ingest-epoch-rollback](ingest-epoch-rollback.md) | A rolled-back disk must not revive an ingest epoch |
 | [ingest-eviction](ingest-eviction.md) | Evicting a member whose disk hangs, and no other |
 | [ingest-log-layout](ingest-log-layout.md) | Layout of the ingest log |
-| [ingest-overload](ingest-overload.md) | Ingest changes nothing while every member is slow |
-| [backlog-transfer](backlog-transfer.md) | An ingest backlog is compressed, striped, and yields to live segments |
-| [late-is-not-absent](late-is-not-absent.md) | Busy producers are waited for; when a span is revised |
-| [live-copies](live-copies.md) | Sources always send to both home members |
 | [ingest-model](ingest-model.md) | Model checking the ingest protocol |
+| [ingest-overload](ingest-overload.md) | Ingest changes nothing while every member is slow |
 | [interval-join](interval-join.md) | Interval join |
 | [kafka](kafka.md) | Kafka |
+| [lanes-under-overload](lanes-under-overload.md) | A head's lanes under overload |
+| [late-is-not-absent](late-is-not-absent.md) | Busy producers are waited for; when a span is revised |
+| [later-stages-model](later-stages-model.md) | A model of lanes across stages |
+| [limits-tested](limits-tested.md) | Tests of the documented limits |
+| [live-copies](live-copies.md) | Sources always send to both home members |
 | [live-input](live-input.md) | Live input |
 | [long-lookbacks](long-lookbacks.md) | A correction that cannot end gives up its tentative lane |
 | [lost-files](lost-files.md) | A lost Raft log, chunk or spool file |
@@ -56,6 +66,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [memory-quotas](memory-quotas.md) | Memory quotas |
 | [mergeable-aggregates](mergeable-aggregates.md) | Variances, ARG_MAX and ARRAY_AGG that do not depend on order |
 | [module-layout](module-layout.md) | Modules by concept |
+| [name-reuse](name-reuse.md) | Name reuse |
 | [new-user-trial](new-user-trial.md) | New-user trial |
 | [node-heap](node-heap.md) | A node's heap of 256 MiB |
 | [node-operations](node-operations.md) | Draining, removing and restarting nodes |
@@ -64,11 +75,10 @@ One file per design decision: the problem, the options, the measurements and wha
 | [operator-scaling](operator-scaling.md) | Cost of the operators at ten times the rows |
 | [operator-tuning](operator-tuning.md) | Tuning the operators |
 | [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
-| [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
-| [overload-simulation](overload-simulation.md) | Virtual time for work, the budgets as checks, and the seeds that collapse |
 | [overload-on-300-nodes](overload-on-300-nodes.md) | Overloads and cold starts on 300 nodes, commit by commit |
+| [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
 | [overload-scenarios](overload-scenarios.md) | Injecting a stalled disk, a CPU limit and a hot key |
-| [incomparable-versions](incomparable-versions.md) | Two versions of a span at a subscriber; the deletion of bridges |
+| [overload-simulation](overload-simulation.md) | Virtual time for work, the budgets as checks, and the seeds that collapse |
 | [partial-views](partial-views.md) | Replicas with different views |
 | [path-switching](path-switching.md) | Links that switch paths |
 | [pauses-and-holes](pauses-and-holes.md) | The agent through a pause, and holes after a restore |
@@ -79,10 +89,13 @@ One file per design decision: the problem, the options, the measurements and wha
 | [python-client](python-client.md) | The Python client |
 | [query-replacement](query-replacement.md) | Replacing a query at a boundary |
 | [query-start](query-start.md) | What a query's start means |
+| [released-data](released-data.md) | Testing that released data opens |
 | [removed-nodes](removed-nodes.md) | What a removed node can still do; bridges |
 | [replay-gate](replay-gate.md) | Replay and backlog yield while live output is late |
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
+| [replica-states](replica-states.md) | The states of a stage replica, and the interface to its runtime |
 | [request-memory](request-memory.md) | The memory of requests |
+| [restored-copies](restored-copies.md) | A restored copy needs proof |
 | [result-time](result-time.md) | Result times and derived time columns |
 | [review-of-checks](review-of-checks.md) | Review of changed tests and checks |
 | [revision](revision.md) | Late input during an outage |
@@ -91,12 +104,11 @@ One file per design decision: the problem, the options, the measurements and wha
 | [scan-replicas](scan-replicas.md) | One execution of a scan, or two; no log of its output |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
 | [security](security.md) | Certificates for nodes, tokens for clients |
-| [released-data](released-data.md) | Testing that released data opens |
 | [session-layer](session-layer.md) | Session layer |
 | [silent-sources](silent-sources.md) | Connected sources that send nothing |
 | [silent-wrong-values](silent-wrong-values.md) | Wide decimals, numbers in `set`, later headers, and stored plans |
-| [simulation](simulation.md) | Whole-cluster simulation |
 | [simulation-gaps](simulation-gaps.md) | Why 141,857 seeds missed 22 faults |
+| [simulation](simulation.md) | Whole-cluster simulation |
 | [sliced-oracle](sliced-oracle.md) | The gate of a ten-minute run |
 | [soak](soak.md) | Driving the soak's violations down |
 | [source-spool](source-spool.md) | A source that survives its own crash |
@@ -108,6 +120,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [ten-minute-split](ten-minute-split.md) | Ten-minute splits on 300 and 36 nodes |
 | [tentative-versions](tentative-versions.md) | Choosing between replicas' tentative versions |
 | [timestamp-cursor](timestamp-cursor.md) | The cursor, and the order of rows |
+| [tls-through-relays](tls-through-relays.md) | TLS through relays |
 | [trimmed-resend](trimmed-resend.md) | Resending rows that the retention has removed |
 | [value-index](value-index.md) | Joins on a hot key |
 | [wan-emulation](wan-emulation.md) | WAN emulation |
