@@ -235,3 +235,21 @@ before any had moved back, so its sources had no member to send to. Its subscrib
 | 9b46094 | 943099 | 4.0 s | **Failed** 4 `FRESHNESS` checks after a `KILL_ALL` |
 | 139d642 | 967846 | 3.6 s | **Failed** 17 after a `KILL_ALL`, at 96% CPU |
 | 139d642 | 968973 | 3.7 s | **Failed** 11 after a `KILL_ALL`, and 1 in a `ONE_WAY_SPLIT` at 28% CPU, which is not diagnosed |
+
+## The ingest agent
+
+A model that had not read the agent's source tested it from the manual, on real processes. A row is accounted for if it is in the record once, in a
+file of unsent rows, or in a hole or abandoned span of `status`.
+
+| Method | Result |
+|---|---|
+| 42 random runs of 850 to 2,300 rows and six faults each, over a followed file, an anonymous pipe, new pipes, a named pipe and a Unix socket. Faults: `SIGKILL`, `SIGTERM`, `SIGSTOP`, a second agent, a file size limit, four kinds of rotation, and a paused or killed node; in 14 runs also splits. | No row was lost or repeated. An unrotated file and one anonymous pipe left no gap. |
+| 34 scripted cases at the edges of the proofs of continuity; 4 were inconclusive | The four finds below, which went to the agent's author |
+
+1. A new pipe that began with a row exactly at a marker's boundary counted as continuous, although rows of that block were lost.
+2. A row that was appended to a rotated file while no agent ran, after the agent had moved to the new file, was in no file, and its span was stable.
+3. A CSV pipe was not parsed, without a message, once another run had taken over its capture.
+4. A row was lost if the successor of a rotated file was truncated and rewritten before the paused agent had read any of it.
+
+Not tested: Kafka, UDP, TLS sockets, `--no-spool`, a read-only or deleted spool, and power loss. The checker first reported rows at the end of a
+hole, since it truncated the hole's last nanosecond.
