@@ -43,7 +43,7 @@ class ReleasedDataTest {
     void continuesFromTheDataOfARelease(Path archive) throws IOException {
         extractArchive(archive);
         runOffline();
-
+        boolean hasStoredBoundaries = Files.exists(directory.resolve("cluster/boundaries"));
         try (var _ = LocalCluster.start(directory.resolve("cluster"), new LocalClusterOptions(3, 1, WanProfile.OFF))) {
             // No query can recompute its open state from the ingest logs, so the records depend on the checkpoints.
             runCommand("sql", "-e", "CREATE QUERY q WITH (start = '2020-01-01T00:00:39Z') AS SELECT * FROM detections")
@@ -57,12 +57,13 @@ class ReleasedDataTest {
                     .assertSuccess();
             sendRemainingInput();
 
-            // The nodes have no boot memory, so an ingest without a stored boundary leaves a hole. CLOSE abandons it.
-            runCommand(
-                            "sql",
-                            "-e",
-                            "ALTER SITE '11' CLOSE; ALTER SITE '12' CLOSE; ALTER STREAM 'broker' INTO notices CLOSE")
+            // The nodes have no boot memory, so an ingest that has neither a spool nor a stored boundary leaves a hole.
+            runCommand("sql", "-e", "ALTER STREAM 'broker' INTO notices ABANDON HOLES")
                     .assertSuccess();
+            if (!hasStoredBoundaries) {
+                runCommand("sql", "-e", "ALTER STREAM '2' INTO detections ABANDON HOLES")
+                        .assertSuccess();
+            }
 
             assertRecordsEqualOfflineResults();
             assertThat(readRecord("all_notices"))
