@@ -1,13 +1,11 @@
 package org.australis.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.ExpectedViolations.restrictFailure;
 
 import java.util.List;
-import org.australis.simulation.invariant.Violation;
-import org.australis.simulation.invariant.ViolationError;
+import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
@@ -34,12 +32,7 @@ class FalseStallTest {
             replica.restart();
             simulation.runFor(5 * SECOND);
 
-            Throwable failure = catchThrowable(simulation::verify);
-
-            if (failure != null && ViolationError.findSeverity(failure) != Violation.Severity.WRONG_STATUS) {
-                throw new IllegalStateException("only a wrong status is an expected failure", failure);
-            }
-            assertThat(failure).isNull();
+            restrictFailure(Severity.WRONG_STATUS, simulation::verify);
         }
     }
 }

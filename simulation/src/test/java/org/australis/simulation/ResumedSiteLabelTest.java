@@ -1,12 +1,10 @@
 package org.australis.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.ExpectedViolations.restrictFailure;
 
 import java.util.List;
 import org.australis.simulation.invariant.Violation.Severity;
-import org.australis.simulation.invariant.ViolationError;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
@@ -34,11 +32,6 @@ class ResumedSiteLabelTest {
         simulation.getNetwork().isolate("r3");
         simulation.runFor(16 * SECOND);
 
-        Throwable failure = catchThrowable(simulation::verify);
-
-        if (failure != null && ViolationError.findSeverity(failure) != Severity.WRONG_STATUS) {
-            throw new IllegalStateException("only WRONG_STATUS is an expected failure", failure);
-        }
-        assertThat(failure).isNull();
+        restrictFailure(Severity.WRONG_STATUS, simulation::verify);
     }
 }

@@ -3,12 +3,14 @@ package org.australis.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.ExpectedViolations.restrictFailure;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
@@ -72,7 +74,7 @@ class StormTest {
         assertThat(simulation.getSubscribers())
                 .as("subscribers at the end of the replay delay, which must still await their correction")
                 .allMatch(subscriber -> subscriber.getStableFrontier() < healTime);
-        History history = simulation.verify();
+        History history = restrictFailure(Severity.LATENESS, simulation::verify);
         Map<String, Long> latenciesBySubscriber = new TreeMap<>();
         history.subscribers()
                 .forEach(subscriber -> latenciesBySubscriber.put(

@@ -2,6 +2,7 @@ package org.australis.simulation.invariant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.ExpectedViolations.restrictFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -128,13 +129,12 @@ class InvariantTest {
         simulation.runFor(20 * SECOND);
         simulation.getNetwork().heal();
         simulation.runFor(20 * SECOND);
-        History staged = simulation.verify();
+        History staged = restrictFailure(Violation.Severity.WRONG_STATUS, simulation::verify);
         List<String> violations = new ArrayList<>();
 
         for (Invariant invariant : List.of(new TentativeRows(_ -> true), new ExactLabels(_ -> true))) {
             invariant.check(staged, (_, description) -> violations.add(description));
         }
-        System.out.println("OUT " + violations);
         assertThat(violations).isEmpty();
     }
 

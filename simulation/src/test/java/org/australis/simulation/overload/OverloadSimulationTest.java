@@ -79,6 +79,12 @@ class OverloadSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N460", withExceptions = AssertionError.class)
+    void queryOnSlowCoresComputesASpanAtMostThreeTimes() {
+        assertCheckPasses(9, 70, Trigger.SLOW_CPU, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
+    }
+
+    @Test
     void coldStartEndsWithinItsBound() {
         assertCheckPasses(
                 7, 70, Trigger.COLD_START, Budget.RECOVERY_TIME, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);

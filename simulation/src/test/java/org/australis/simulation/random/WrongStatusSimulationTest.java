@@ -1,13 +1,12 @@
 package org.australis.simulation.random;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.australis.simulation.ExpectedViolations.restrictFailure;
 
 import org.australis.simulation.invariant.Violation.Severity;
-import org.australis.simulation.invariant.ViolationError;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -22,12 +21,13 @@ class WrongStatusSimulationTest {
         verifySeed(seed, Severity.WRONG_STATUS);
     }
 
-    private static void verifySeed(long seed, Severity expectedSeverity) {
-        Throwable failure = catchThrowable(() -> new RandomSimulation(seed, FaultKind.ALL, true).run());
+    @Test
+    @ExpectedToFail(value = "N831", withExceptions = AssertionError.class)
+    void queryThatIsCreatedWhileAllSourcesAreSilentIsStalled() {
+        verifySeed(4100061, Severity.WRONG_STATUS);
+    }
 
-        if (failure != null && ViolationError.findSeverity(failure) != expectedSeverity) {
-            throw new IllegalStateException("only " + expectedSeverity + " is an expected failure", failure);
-        }
-        assertThat(failure).isNull();
+    private static void verifySeed(long seed, Severity expectedSeverity) {
+        restrictFailure(expectedSeverity, () -> new RandomSimulation(seed, FaultKind.ALL, true).run());
     }
 }
