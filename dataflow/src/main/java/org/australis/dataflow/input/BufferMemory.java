@@ -14,8 +14,8 @@ import org.australis.dataflow.input.wire.EncodedRows;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the encoded rows in all of a node's buffers by an eighth of the heap. Beyond that, the oldest recent rows move to
- * {@link SpillFiles}, and the oldest backlog is evicted. Recent rows keep a quarter of the memory, so that a replay cannot displace
+ * Bounds the encoded rows in all of a node's buffers by a twelfth of the heap. Beyond that, the oldest recent rows move to
+ * {@link SpillFiles}, and the oldest backlog is evicted. Recent rows keep a third of the memory, so that a replay cannot displace
  * the rows that live lanes have yet to read.
  */
 final class BufferMemory {
@@ -70,7 +70,7 @@ final class BufferMemory {
 
     BufferMemory(Environment environment) {
         clock = environment.clock();
-        maxBytes = environment.capacities().heapBytes() / 8;
+        maxBytes = environment.capacities().heapBytes() / 12;
         spillFiles =
                 new SpillFiles(environment.storage(), environment.capacities().heapBytes());
     }
@@ -79,7 +79,7 @@ final class BufferMemory {
         return new InputStatistics(pushedBytes, fetchedBytes, countBytes(), spillFiles.getByteCount());
     }
 
-    /** Returns a size such that the backlog's share holds three fetches from each of {@code partitionCount} partitions. */
+    /** Returns a size such that the backlog's share holds over two fetches from each of {@code partitionCount} partitions. */
     long computeFetchBytes(int partitionCount) {
         return Math.min(MAX_FETCH_BYTES, maxBytes / 4 / partitionCount);
     }
@@ -146,20 +146,29 @@ final class BufferMemory {
     }
 
     private void reserveBytes(long byteCount) {
-        while (countBytes() + byteCount > maxBytes) {
-            boolean takesBacklog = recentPool.byteCount <= maxBytes / 4 && backlogPool.byteCount > 0;
-            RowBlock block = (takesBacklog ? backlogPool : recentPool)
-                    .blocks.stream().filter(this::isEvictable).findFirst().orElse(null);
-            if (block == null) {
-                return;
-            }
-            if (takesBacklog || !trySpillBlock(block)) {
-                evictBlock(block);
-            }
+        boolean hasFreedMemory = true;
+        while (hasFreedMemory && countBytes() + byteCount > maxBytes) {
+            hasFreedMemory = tryFreeBlock(
+                    recentPool.byteCount <= maxBytes / 3 && backlogPool.byteCount > 0 ? backlogPool : recentPool);
         }
     }
 
-    private boolean trySpillBlock(RowBlock block) {
+    /** Awaited blocks are spilled too. Only without a disk for them can they exceed the limit. */
+    private boolean tryFreeBlock(Pool pool) {
+        for (RowBlock block : pool.blocks) {
+            boolean isEvictable = isEvictable(block);
+            if ((!isEvictable || pool.equals(recentPool)) && trySpillBlock(block, pool)) {
+                return true;
+            }
+            if (isEvictable) {
+                evictBlock(block);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean trySpillBlock(RowBlock block, Pool pool) {
         if (countIndexBytes() < maxBytes / 4) {
             locations.computeIfAbsent(
                     block, _ -> spillFiles.tryWritePayload(block.getRows().payload()));
@@ -167,7 +176,7 @@ final class BufferMemory {
         if (!locations.containsKey(block)) {
             return false;
         }
-        recentPool.removeBlock(block);
+        pool.removeBlock(block);
         block.setPayload(ChunkedBytes.EMPTY);
         return true;
     }

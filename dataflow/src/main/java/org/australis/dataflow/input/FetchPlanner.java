@@ -73,9 +73,7 @@ final class FetchPlanner {
             if (getFetcher(read).isIdle()
                     && !(clock.monotonicNanos() - waiting.startNanos() < demand.getSkewNanos()
                             && isAheadOfMainMember(read))
-                    && !buffer.findGap(new StreamSpan(span.streams(), span.from(), span.from() + 1), read.filter())
-                            .streams()
-                            .isEmpty()) {
+                    && read.lacksFirstRows()) {
                 fetchGap(read, span.from(), version, maxBytes);
             }
         }

@@ -9,4 +9,12 @@ record PartitionRead(
         StreamSpan span,
         BlockFilter filter,
         boolean isBacklog,
-        CompletableFuture<InputRows> result) {}
+        CompletableFuture<InputRows> result) {
+    boolean lacksFirstRows() {
+        return !reader.getInput()
+                .getBuffer()
+                .findGap(new StreamSpan(span.streams(), span.from(), span.from() + 1), filter)
+                .streams()
+                .isEmpty();
+    }
+}

@@ -128,9 +128,15 @@ final class PartitionReader {
         }
         Gap absence = input.getHeldSpans().findGap(new StreamSpan(gap.streams(), from, gap.to()));
         return new InputCoverage(
-                absence.to(),
-                BitSets.subtractSet(streams, gap.streams()),
-                BitSets.subtractSet(gap.streams(), absence.streams()));
+                absence.to(), subtractSubset(streams, gap.streams()), subtractSubset(gap.streams(), absence.streams()));
+    }
+
+    /** The streams of a partition usually share their state, and then nothing is allocated. */
+    private static BitSet subtractSubset(BitSet set, BitSet subset) {
+        if (subset.isEmpty()) {
+            return set;
+        }
+        return subset.equals(set) ? BitSets.EMPTY : BitSets.subtractSet(set, subset);
     }
 
     /** Returns the streams that no member is known to have committed up to {@code time}. */

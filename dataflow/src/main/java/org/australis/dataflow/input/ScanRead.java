@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.ingest.state.StreamSpan;
+import org.jspecify.annotations.Nullable;
 
 /** One call of {@link ScanReader#read}. It completes once all of its streams are buffered at its start. */
 final class ScanRead {
@@ -16,6 +17,9 @@ final class ScanRead {
     private final InputResources resources;
     private final List<PartitionRead> partitionReads = new ArrayList<>();
     private final CompletableFuture<InputRows> result = new CompletableFuture<>();
+
+    /** The partition whose rows the last attempt lacked. */
+    private @Nullable PartitionRead blockedRead;
 
     /** The scan's own condition rejects the rows of {@code rejectedStreams}, so they need not be removed. */
     ScanRead(long from, long limit, int maxRowCount, BitSet rejectedStreams, InputResources resources) {
@@ -49,6 +53,9 @@ final class ScanRead {
 
     /** Returns whether the read has ended. */
     boolean tryComplete() {
+        if (!result.isDone() && blockedRead != null && blockedRead.lacksFirstRows()) {
+            return false;
+        }
         while (!result.isDone()) {
             StepSizer sizer = new StepSizer(from, maxRowCount);
             long end = limit;
@@ -57,6 +64,7 @@ final class ScanRead {
                 end = sizer.addBlocks(buffer, new StreamSpan(read.span().streams(), from, end), read.filter());
                 Gap gap = buffer.findGap(new StreamSpan(read.span().streams(), from, end), read.filter());
                 if (!gap.streams().isEmpty()) {
+                    blockedRead = read;
                     return false;
                 }
                 end = gap.to();

@@ -2,7 +2,9 @@ package org.australis.dataflow.input;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * that ends within the deadline causes no report.
  */
 final class StallClassifier {
+    private record Sites(BitSet streams, List<String> names, long start) {}
+
+    /** The last description of each region. It takes a pass over the streams, and every query asks at every poll. */
+    private final Map<PartitionReader, Sites> sitesByReader = new HashMap<>();
+
     private final Clock clock;
     private final ScanScope scope;
     private final List<PartitionReader> readers;
@@ -76,19 +83,26 @@ final class StallClassifier {
     }
 
     private MissingInput describeStreams(MissingInput.Cause cause, PartitionReader reader, BitSet indexes) {
-        List<TableEntry.Stream> streams =
-                indexes.stream().mapToObj(scope.table().streams()::get).toList();
-        long start = streams.stream().mapToLong(TableEntry.Stream::start).reduce(Timestamps.END, Math::min);
+        Sites sites = sitesByReader.get(reader);
+        if (sites == null || !sites.streams().equals(indexes)) {
+            List<TableEntry.Stream> streams =
+                    indexes.stream().mapToObj(scope.table().streams()::get).toList();
+            sites = new Sites(
+                    indexes,
+                    streams.stream()
+                            .map(TableEntry.Stream::getSiteOrName)
+                            .distinct()
+                            .toList(),
+                    streams.stream().mapToLong(TableEntry.Stream::start).reduce(Timestamps.END, Math::min));
+            sitesByReader.put(reader, sites);
+        }
         PartitionId partition = reader.getInput().getId();
         return new MissingInput(
                 cause,
                 partition.table(),
                 partition.region(),
-                streams.stream()
-                        .map(TableEntry.Stream::getSiteOrName)
-                        .distinct()
-                        .toList(),
+                sites.names(),
                 "",
-                Math.max(start, reader.getStableFrontier()));
+                Math.max(sites.start(), reader.getStableFrontier()));
     }
 }

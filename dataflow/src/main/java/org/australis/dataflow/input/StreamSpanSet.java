@@ -106,13 +106,15 @@ final class StreamSpanSet {
 
     /** Returns the streams of {@code span} that are not in the set at its start, and up to when that stays so. */
     Gap findGap(StreamSpan span) {
-        BitSet absentStreams = BitSets.copySet(span.streams());
+        BitSet absentStreams = span.streams();
         long change = span.to();
         for (Group group : groups) {
             if (group.streams.intersects(span.streams())) {
                 long end = group.spans.findContiguousEnd(span.from());
                 if (end > span.from()) {
-                    absentStreams.andNot(group.streams);
+                    absentStreams = absentStreams.equals(group.streams)
+                            ? BitSets.EMPTY
+                            : BitSets.subtractSet(absentStreams, group.streams);
                     change = Math.min(change, end);
                 } else {
                     change =

@@ -126,7 +126,7 @@ final class TableReader implements ScanReader {
         BlockFilter filter = new BlockFilter(minVersion, false);
         long to = Math.min(limit, scope.rowsEnd());
         BitSet buffered = new BitSet(streams.length());
-        BitSet fetchable = new BitSet();
+        BitSet fetchable = new BitSet(streams.length());
         for (PartitionReader partition : partitions) {
             InputCoverage coverage = partition.findCoverage(from, to, filter);
             to = coverage.to();
@@ -142,6 +142,7 @@ final class TableReader implements ScanReader {
         if (from >= limit) {
             throw new IllegalArgumentException("cannot read the empty span " + new Span(from, limit));
         }
+        boolean readsAllStreams = readStreams.equals(streams);
         boolean needsRows = from < scope.rowsEnd();
         ScanRead read = new ScanRead(
                 from, needsRows ? Math.min(limit, scope.rowsEnd()) : limit, maxRowCount, rejectedStreams, resources);
@@ -152,7 +153,12 @@ final class TableReader implements ScanReader {
             }
             if (needsRows && partition.getStreams().intersects(readStreams)) {
                 read.addPartition(
-                        partition, BitSets.intersectSets(partition.getStreams(), readStreams), filter, isBacklog);
+                        partition,
+                        readsAllStreams
+                                ? partition.getStreams()
+                                : BitSets.intersectSets(partition.getStreams(), readStreams),
+                        filter,
+                        isBacklog);
             }
         }
         boolean isComplete = read.tryComplete();

@@ -14,21 +14,21 @@ import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.ingest.log.EncodedEntry;
 import org.junit.jupiter.api.Test;
 
-/** Eviction and spilling, with 128 KiB for encoded rows. */
+/** Eviction and spilling, with 85 KiB for encoded rows. */
 class BufferMemoryTest {
     private static final BitSet BOTH_STREAMS = createSet(0, 1);
 
     private InputCluster cluster = new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("home", "home"), true);
 
     @Test
-    void replayStaysWithinAnEighthOfTheHeapWhileAnotherReaderStandsStill() {
+    void replayStaysWithinATwelfthOfTheHeapWhileAnotherReaderStandsStill() {
         cluster.members.getFirst().commitHistory(1500);
         cluster.openReader();
         ScanReader reader = cluster.openReader();
 
         for (long from = 0; from < 75_000; from += 5000) {
             assertThat(cluster.readRows(reader, from, from + 5000, true)).hasSize(5000);
-            assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo(128 << 10);
+            assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo((1 << 20) / 12);
         }
     }
 
@@ -42,7 +42,7 @@ class BufferMemoryTest {
         assertThat(cluster.readRows(reader, 0, rows.size(), false))
                 .hasSameSizeAs(rows)
                 .allMatch(row -> row.equals(rows.get((int) row.time())));
-        assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo(128 << 10);
+        assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo((1 << 20) / 12);
         cluster.world.runFor(31 * SECOND);
         assertThat(cluster.world.getProcess("reader").getEnvironment().storage().listFiles("input-spill"))
                 .isEmpty();
@@ -106,7 +106,7 @@ class BufferMemoryTest {
     /** Returns the rows, whose times are their indexes. */
     private List<Row> pushRowsBeyondTheMemoryLimit() {
         SplittableRandom random = cluster.world.createRandom();
-        List<Row> rows = LongStream.range(0, 15_000)
+        List<Row> rows = LongStream.range(0, 10_000)
                 .mapToObj(time -> new Row(time, 0, random.nextLong()))
                 .toList();
         for (int from = 0; from < rows.size(); from += 1000) {
@@ -115,7 +115,7 @@ class BufferMemoryTest {
                     .commitLiveSegment(createSegment(BOTH_STREAMS, from, from + 1000, rows.subList(from, from + 1000)));
             cluster.world.runFor(SECOND / 4);
         }
-        assertThat(cluster.service.getStatistics().pushedBytes()).isGreaterThan(128 << 10);
+        assertThat(cluster.service.getStatistics().pushedBytes()).isGreaterThan((1 << 20) / 12);
         return rows;
     }
 }

@@ -4,6 +4,8 @@ import java.util.BitSet;
 
 /** Operations on sets of streams that are never modified once they are shared. */
 public final class BitSets {
+    public static final BitSet EMPTY = new BitSet(0);
+
     private BitSets() {}
 
     public static BitSet intersectSets(BitSet first, BitSet second) {
