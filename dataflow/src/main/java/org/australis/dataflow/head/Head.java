@@ -222,6 +222,11 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public void discardTentativeState() {
+        if (lanes.getLanes().size() > 2) {
+            // The foremost lane, which keeps the output fresh, goes last.
+            lanes.discardLane(lanes.getLanes().get(1));
+            return;
+        }
         LOG.warn(
                 "Discarding {} bytes of tentative state of {}: the node lacks memory",
                 getTentativeBytes(),

@@ -100,6 +100,11 @@ final class LaneStates implements LaneSet.Listener {
     @Override
     public boolean tryFork(Lane parent, Lane child, Fork fork) {
         LaneState parentState = getState(parent);
+        if (child.getFrontier() < lanes.getForemostLane().getFrontier()
+                && !memory.hasCapacityForTrailingLane(
+                        getState(lanes.getForemostLane()).getStateBytes())) {
+            return false;
+        }
         LaneOperators operators = fork.startsEmpty()
                 ? LaneOperators.createEmpty(parentState.getProgram().recompile(), fork.outputFrom(), fork.start())
                 : tryForkOperators(parentState, fork);

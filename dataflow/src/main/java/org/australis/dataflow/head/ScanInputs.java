@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The readers of a head's scans at one membership version, with their streams in one {@link StreamIndex}. */
 final class ScanInputs {
     /** A step over recent input may have this many times the usual rows, so that one tick of all regions is not divided. */
-    private static final int LIVE_STEP_FACTOR = 4;
+    private static final double LIVE_STEP_FACTOR = 2.5;
 
     private final QueryStreams streams;
     private final List<ScanReader> readers = new ArrayList<>();
@@ -158,7 +158,7 @@ final class ScanInputs {
      */
     CompletableFuture<StepInput> readRows(
             StepPlan plan, LaneOperators operators, boolean isCommittedOnly, boolean isBacklog) {
-        int maxRowCount = operators.getProgram().getStage().stepRowCount() * (isBacklog ? 1 : LIVE_STEP_FACTOR);
+        int maxRowCount = (int) (operators.getProgram().getStage().stepRowCount() * (isBacklog ? 1 : LIVE_STEP_FACTOR));
         Map<Integer, CompletableFuture<InputRows>> readsByPort = new TreeMap<>();
         for (int port = 0; port < readers.size(); port++) {
             ScanReader reader = readers.get(port);

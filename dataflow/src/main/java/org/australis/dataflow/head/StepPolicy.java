@@ -112,14 +112,17 @@ final class StepPolicy {
     /** The foremost lanes come first, oldest input first, then the trailing lanes over recent input, and then backlog. */
     StepPriority findPriority(Lane lane) {
         long originNanos = deadlines.findLastOrigin(lane.getFrontier());
+        boolean isForemost = lane.equals(lanes.getForemostLane()) || !lanes.isStableLaneLate();
         if (originNanos == OriginTimeline.NO_ORIGIN) {
-            if (lane.getCursor() >= lane.getDueEnd() && !lanes.hasOverdueInput(lane)) {
+            long lag = (long) Math.clamp(
+                    (double) timeline.getOverdueFrontier() - (double) lane.getFrontier(), 0, (double) LaneSet.HORIZON);
+            boolean isDue = lane.getCursor() < lane.getDueEnd() || lanes.hasOverdueInput(lane);
+            if (!isDue || (!isForemost && lag > LaneSet.HORIZON / 3)) {
                 return new StepPriority(true, lane.getCursor());
             }
-            originNanos = clock.monotonicNanos() - timeline.getDeadlineNanos();
+            originNanos = clock.monotonicNanos() - timeline.getDeadlineNanos() - lag;
         }
-        boolean isForemost = lane.equals(lanes.getForemostLane()) || !lanes.isStableLaneLate();
         return new StepPriority(
-                false, Timestamps.add(isForemost ? originNanos : clock.monotonicNanos(), timeline.getDeadlineNanos()));
+                false, Timestamps.add(originNanos + (isForemost ? 0 : LaneSet.HORIZON), timeline.getDeadlineNanos()));
     }
 }

@@ -75,6 +75,11 @@ public final class LaneMemory {
                 || byteCount <= findLargest(Holder::getTentativeBytes).getTentativeBytes() / 8;
     }
 
+    /** Trailing lanes leave a quarter of the quota to the foremost ones. */
+    public boolean hasCapacityForTrailingLane(long byteCount) {
+        return byteCount <= computeFreeBytes() - quotaBytes / 4;
+    }
+
     /** Snapshots only save time, so they get little memory. */
     public boolean hasCapacityForSnapshot(long byteCount) {
         return byteCount <= Math.min(computeFreeBytes(), snapshotQuotaBytes - sumBytes(Holder::getSnapshotBytes));

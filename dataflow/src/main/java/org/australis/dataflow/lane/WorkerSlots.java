@@ -37,10 +37,12 @@ public final class WorkerSlots {
 
         /** Runs {@code work} on a worker, and releases the slot.  */
         public <T> CompletableFuture<T> runOnWorker(Supplier<T> work) {
-            Scheduler.Timer timer = scheduler.schedule(kind.sliceNanos, this::release);
+            Scheduler.Timer timer = scheduler.schedule(computeSliceNanos(), this::release);
+            runningCount++;
             CompletableFuture<T> result = scheduler.runOnWorker(kind == Kind.BACKGROUND, work);
             Runnable endListener = () -> {
                 timer.cancel();
+                runningCount--;
                 release();
             };
             Futures.addCallbacks(result, _ -> endListener.run(), _ -> endListener.run());
@@ -65,12 +67,15 @@ public final class WorkerSlots {
     private final Kind kind;
     private final PriorityQueue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparingLong(Waiter::order).thenComparingLong(Waiter::sequence));
+    private final int slotCount;
     private int freeCount;
+    private int runningCount;
     private long nextSequence;
 
     WorkerSlots(Scheduler scheduler, Kind kind, int slotCount) {
         this.scheduler = scheduler;
         this.kind = kind;
+        this.slotCount = slotCount;
         freeCount = slotCount;
     }
 
@@ -85,6 +90,11 @@ public final class WorkerSlots {
         CompletableFuture<Slot> grant = new CompletableFuture<>();
         acquire(order, grant::complete);
         return grant.thenCompose(slot -> slot.runOnWorker(work));
+    }
+
+    /** On a starved node every step outlasts its slice, and each running step holds its input. So the slice grows with their number. */
+    private long computeSliceNanos() {
+        return (long) Math.scalb((double) kind.sliceNanos, 2 * (runningCount / slotCount));
     }
 
     private void grantSlots() {
