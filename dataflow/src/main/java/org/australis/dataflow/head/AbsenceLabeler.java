@@ -137,8 +137,7 @@ final class AbsenceLabeler {
         Set<List<String>> absentRegions = groups.keySet().stream()
                 .map(entry -> List.of(entry.table(), entry.region()))
                 .collect(Collectors.toSet());
-        key.uncommittedStreams().stream()
-                .mapToObj(key.index()::findSite)
+        key.index().listSites(key.uncommittedStreams()).stream()
                 .filter(site -> !absentRegions.contains(List.of(site.table(), site.region())))
                 .forEach(site -> groups.computeIfAbsent(
                                 new EntryKey(MissingInput.Cause.UNCOMMITTED, site.table(), site.region(), false, false),
@@ -156,7 +155,7 @@ final class AbsenceLabeler {
     private Map<TableSite, Absence> collectAbsences(Key key, long from) {
         Map<StreamIndex.Site, SpanSet> timesBySite = new LinkedHashMap<>();
         for (StreamSpans.Run run : key.absentRuns()) {
-            run.streams().stream().mapToObj(key.index()::findSite).forEach(site -> {
+            key.index().listSites(run.streams()).forEach(site -> {
                 long start = Math.max(run.from(), completeUntil.get(site.port()));
                 if (start < run.to() && Timestamps.add(run.to(), program.getLookback(site.port())) > from) {
                     timesBySite.computeIfAbsent(site, _ -> new SpanSet()).add(start, run.to());

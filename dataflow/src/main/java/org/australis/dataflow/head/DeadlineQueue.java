@@ -4,12 +4,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
 
@@ -71,13 +73,17 @@ final class DeadlineQueue {
         }
         timeline.advanceClock(nowNanos);
         long stableFrontier = lanes.getStableLane().getFrontier();
+        Map<Span, BitSet> overdueStreamsBySpan = new LinkedHashMap<>();
         while (!pendingSpans.isEmpty()
                 && (pendingSpans.element().to() <= stableFrontier || findNextDeadline() <= nowNanos)) {
             LiveSpan span = pendingSpans.remove();
             if (span.to() > stableFrontier) {
-                lanes.recordDeadline(span.streams(), span.from(), span.to());
+                overdueStreamsBySpan
+                        .computeIfAbsent(new Span(span.from(), span.to()), _ -> new BitSet())
+                        .or(span.streams());
             }
         }
+        overdueStreamsBySpan.forEach((span, streams) -> lanes.recordDeadline(streams, span.from(), span.to()));
     }
 
     /** Returns when {@link #reportInput} must be called again, or {@code Long.MAX_VALUE}. */

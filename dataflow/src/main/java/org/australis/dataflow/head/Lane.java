@@ -38,7 +38,6 @@ final class Lane {
     private long skippedEnd = Timestamps.BEGINNING;
     private long lastStepNanos;
     private double lastStepDuration;
-    private long nextSearchNanos = Long.MIN_VALUE;
 
     /** Creates a lane that has lacked nothing. */
     Lane(long lookback, long cursor, long outputFrom) {
@@ -141,13 +140,6 @@ final class Lane {
     /** Records that the lane omits available input before {@code end}, because it has no time to fetch it. */
     void recordSkippedInput(long end) {
         skippedEnd = Math.max(skippedEnd, end);
-    }
-
-    /** Returns true at most once per {@code intervalNanos}. */
-    boolean tryBeginSearch(long nowNanos, long intervalNanos) {
-        boolean isDue = nowNanos >= nextSearchNanos;
-        nextSearchNanos = isDue ? nowNanos + intervalNanos : nextSearchNanos;
-        return isDue;
     }
 
     void awaitStreams(BitSet streams) {

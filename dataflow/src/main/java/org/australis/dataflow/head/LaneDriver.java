@@ -121,9 +121,14 @@ final class LaneDriver implements StepExecutor.Listener {
             runStateWaiters();
             confirmOutput();
             policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
+            boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {
-                lanes.getLanes().reversed().forEach(this::advanceLane);
-                if (isClosed || !lanes.tryForkLane(now)) {
+                for (Lane lane : lanes.getLanes().reversed()) {
+                    if (isFullUpdate || policy.needsPromptUpdate(lane)) {
+                        advanceLane(lane);
+                    }
+                }
+                if (isClosed || !lanes.tryForkLane(now, isFullUpdate)) {
                     return;
                 }
             }
@@ -238,13 +243,14 @@ final class LaneDriver implements StepExecutor.Listener {
             return;
         }
         LaneState state = states.getState(lane);
-        if (lane.isBetweenSteps()) {
+        boolean mustYield = policy.mustYield(lane, union.getStableFrontier());
+        if (lane.getState() == Lane.State.FETCHING || (lane.getState() == Lane.State.BLOCKED && !mustYield)) {
             StepPlan plan = lanes.planStep(lane);
             LaneStep fetchingStep = state.getStep();
             if (fetchingStep != null && (plan == null || isReadOutdated(fetchingStep, plan))) {
                 state.endStep();
             }
-            if (plan != null && state.getStep() == null && !policy.mustYield(lane, union.getStableFrontier())) {
+            if (plan != null && state.getStep() == null && !mustYield) {
                 tryBeginStep(state, plan);
             }
         }

@@ -31,9 +31,6 @@ final class LaneSet {
 
     private static final int MAX_SNAPSHOT_COUNT = 2;
 
-    /** The search for buffered input ahead of a fetching lane examines all of its overdue input. */
-    private static final long SEARCH_INTERVAL_NANOS = HORIZON / 200;
-
     private static final Comparator<Lane> LANE_ORDER = Comparator.comparingLong(Lane::getFrontier)
             .thenComparing(lane -> lane.getCursor() < lane.getDueEnd() || !lane.hasSkippedInput())
             .thenComparingInt(Lane::getNumber);
@@ -242,8 +239,8 @@ final class LaneSet {
         Stream.concat(lanes.stream(), snapshots.stream()).forEach(lane -> lane.addStreams(streams, start));
     }
 
-    /** Forks at most one lane, and returns whether it did. Each lane that has a step must have left {@link Lane.State#BLOCKED}. */
-    boolean tryForkLane(long nowNanos) {
+    /** Forks at most one lane, and returns whether it did. Each candidate that has a step must have left {@link Lane.State#BLOCKED}. */
+    boolean tryForkLane(long nowNanos, boolean includesTrailingLanes) {
         long end = Timestamps.END;
         for (Lane parent : lanes.reversed()) {
             boolean isForemost = parent.equals(getForemostLane());
@@ -259,7 +256,12 @@ final class LaneSet {
                     return true;
                 }
             }
+            if (!includesTrailingLanes) {
+                return false;
+            }
         }
+        // Input that has waited this long for a trailing lane is backlog.
+        overdueInput.removeBefore(Timestamps.subtract(getForemostLane().getFrontier(), HORIZON));
         return tryForkHistoryLane(nowNanos);
     }
 
@@ -323,9 +325,7 @@ final class LaneSet {
         }
         if (!isWaitingForInput(parent)) {
             long bufferedFrom =
-                    parent.getState() == Lane.State.FETCHING && parent.tryBeginSearch(nowNanos, SEARCH_INTERVAL_NANOS)
-                            ? findBufferedStart(due)
-                            : Timestamps.END;
+                    parent.getState() == Lane.State.FETCHING && !isForemost ? findBufferedStart(due) : Timestamps.END;
             // A new lane that fetches at its own start would be forked there again and again.
             boolean isRepeated = bufferedFrom == parent.getFrontier() && parent.getCursor() < parent.getDueEnd();
             return bufferedFrom == Timestamps.END || isRepeated
@@ -336,10 +336,11 @@ final class LaneSet {
         return createFork(parent, continuesOutput ? parent.getFrontier() : dueFrom, lookback, dueEnd);
     }
 
-    /** Returns the first time at which the {@code due} input needs no fetch, or {@code Timestamps.END}. */
+    /** Returns the first recent time at which the {@code due} input needs no fetch, or {@code Timestamps.END}. */
     private long findBufferedStart(List<StreamSpans.Run> due) {
+        long recentFrom = Timestamps.subtract(due.getLast().to(), HORIZON / 8);
         for (StreamSpans.Run run : due) {
-            for (long time = run.from(); time < run.to(); ) {
+            for (long time = Math.max(recentFrom, run.from()); time < run.to(); ) {
                 LaneInput.Coverage coverage = input.findCoverage(time, run.to());
                 if (!coverage.unbuffered().intersects(run.streams())) {
                     return time;

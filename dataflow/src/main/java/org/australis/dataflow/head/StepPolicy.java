@@ -18,8 +18,10 @@ final class StepPolicy {
     private final OriginTimeline timeline;
     private final TimeGrid stepGrid;
     private final long maxPacingNanos;
+    private final long fullUpdateIntervalNanos;
     private final CatchUpMonitor catchUp;
     private boolean catchesUpInOrder;
+    private long nextFullUpdateNanos = Long.MIN_VALUE;
 
     /** Only steps that reach a time of {@code outputGrid} can have rows. */
     StepPolicy(Environment environment, LaneSet lanes, DeadlineQueue deadlines, TimeGrid outputGrid) {
@@ -33,6 +35,7 @@ final class StepPolicy {
                 outputGrid.width() == 1 && timeline.getDeadlineNanos() >= MIN_DEADLINE_HEARTBEAT_COUNT * heartbeatNanos
                         ? new TimeGrid(heartbeatNanos, 0)
                         : outputGrid.limitWidth(heartbeatNanos * 5 / 2);
+        fullUpdateIntervalNanos = Math.min(heartbeatNanos, timeline.getDeadlineNanos() / 20);
         maxPacingNanos = stepGrid.width() + heartbeatNanos / 2;
     }
 
@@ -66,6 +69,22 @@ final class StepPolicy {
                         && (isForemostLaneLate()
                                 || (lane.getCursor() < committedFrontier
                                         && findPriority(lane).isBacklog())));
+    }
+
+    /** Returns whether this update examines the waiting lanes too. Doing so at every tick would saturate the event loop. */
+    boolean tryBeginFullUpdate() {
+        boolean isDue = clock.monotonicNanos() >= nextFullUpdateNanos;
+        nextFullUpdateNanos = isDue ? clock.monotonicNanos() + fullUpdateIntervalNanos : nextFullUpdateNanos;
+        return isDue;
+    }
+
+    /** Returns whether the next step of {@code lane} should not wait for a full update. */
+    boolean needsPromptUpdate(Lane lane) {
+        return lane.getState() != Lane.State.FETCHING
+                && (lane.getState() == Lane.State.RUNNABLE
+                        || lane.equals(lanes.getStableLane())
+                        || lane.equals(lanes.getForemostLane())
+                        || clock.monotonicNanos() - lane.getLastStepNanos() < fullUpdateIntervalNanos);
     }
 
     /** Returns whether live output is late for lack of processing time. */

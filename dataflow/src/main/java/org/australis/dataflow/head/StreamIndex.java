@@ -31,6 +31,9 @@ final class StreamIndex {
     private final BitSet streams = new BitSet();
     private final BitSet firstStreams = new BitSet();
 
+    /** The indexes whose site differs from that of the previous stream. */
+    private final BitSet siteStarts = new BitSet();
+
     /** The first index of each port, and then that of the unknown streams, in 64-bit words. */
     private final int[] wordOffsets;
 
@@ -56,6 +59,24 @@ final class StreamIndex {
             }
         }
         streams.set(getUnknownOffset(), getUnknownOffset() + unknownSites.size());
+        Site previousSite = null;
+        for (int index = streams.nextSetBit(0); index >= 0; index = streams.nextSetBit(index + 1)) {
+            Site site = findSite(index);
+            siteStarts.set(index, !site.equals(previousSite));
+            previousSite = site;
+        }
+        siteStarts.set(streams.length());
+    }
+
+    /** Returns the sites of {@code indexes}, in time proportional to their number. One whose streams are not adjacent is repeated. */
+    List<Site> listSites(BitSet indexes) {
+        List<Site> sites = new ArrayList<>();
+        for (int index = indexes.nextSetBit(0);
+                index >= 0;
+                index = indexes.nextSetBit(siteStarts.nextSetBit(index + 1))) {
+            sites.add(findSite(index));
+        }
+        return sites;
     }
 
     BitSet getStreams() {

@@ -73,7 +73,7 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
                     lanes.recordDeadline(segment.getStreams(), segment.tick() * TICK, (segment.tick() + 1) * TICK));
             do {
                 advanceLanes(now * TICK);
-            } while (lanes.tryForkLane(now * TICK));
+            } while (lanes.tryForkLane(now * TICK, true));
             lateCount += (int) due.stream()
                     .filter(segment -> !deliveredByTick.get(segment.tick()).get(segment.stream()))
                     .count();
