@@ -78,10 +78,7 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public void poll() {
-        driver.updateLanes();
-        if (isClosed) {
-            return;
-        }
+        context.ticker().requestTick();
         List<MissingInput> stallCause = isOutputSuspended()
                 ? List.of(identity.withCause(MissingInput.Cause.ABSENT))
                 : union.getInputs().findStallCause(getStableState().getOutputFrontier());

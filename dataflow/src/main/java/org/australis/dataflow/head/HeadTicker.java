@@ -1,9 +1,11 @@
 package org.australis.dataflow.head;
 
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
 import org.australis.dataflow.lane.WakeupTimer;
 
 /**
@@ -16,13 +18,16 @@ final class HeadTicker {
     private final Clock clock;
     private final long minIntervalNanos;
     private final WakeupTimer timer;
-    private final Set<Runnable> listeners = new CopyOnWriteArraySet<>();
+    private final Scheduler scheduler;
+    private final Set<Runnable> listeners = new LinkedHashSet<>();
+    private final Set<Runnable> scheduledListeners = new HashSet<>();
     private long lastTickNanos = Long.MIN_VALUE / 2;
     private long loopPeriodEndNanos = Long.MIN_VALUE;
     private long loopStepNanos;
 
     HeadTicker(Environment environment) {
         clock = environment.clock();
+        scheduler = environment.scheduler();
         minIntervalNanos = environment.timeouts().heartbeatIntervalNanos() / TICKS_PER_HEARTBEAT;
         timer = new WakeupTimer(environment, this::runTick);
     }
@@ -60,6 +65,14 @@ final class HeadTicker {
 
     private void runTick() {
         lastTickNanos = clock.monotonicNanos();
-        listeners.forEach(Runnable::run);
+        for (Runnable listener : listeners) {
+            // Each head is a computation of its own, so that commits and heartbeats run between them.
+            if (scheduledListeners.add(listener)) {
+                scheduler.executeComputation(0, () -> {
+                    scheduledListeners.remove(listener);
+                    listener.run();
+                });
+            }
+        }
     }
 }
