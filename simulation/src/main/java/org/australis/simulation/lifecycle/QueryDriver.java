@@ -145,6 +145,11 @@ final class QueryDriver {
 
     /** Drops the query instead if the input of its open windows has expired. */
     private void replaceOutdatedPlan() {
+        if (replacementCount == MAX_REPLACEMENT_COUNT) {
+            // The time of RecordOracle is exponential in the number of versions.
+            dropQuery();
+            return;
+        }
         sendReplacement(null, "", error -> {
             if (String.valueOf(error.getMessage()).contains("accept the gap") && !isDropped()) {
                 dropQuery();
