@@ -64,6 +64,9 @@ A refused segment leaves the spool unless it was recovered from it. If it stayed
 The transaction that records a catalog's restore also puts a hold, which `nodes release` deletes. It is an entry of its own, so clusters that an earlier release has restored are not held at the upgrade.
 Between a node's start and that transaction, its old copy would accept revoked tokens. So a node that knows of its restore refuses until it has committed a transaction itself; a read could precede the hold.
 
+The independent tester, a model, restored all nodes from file-by-file copies whose catalog preceded a set change that the members' files had. The partition then had a primary that no reader
+found. A member now records its entry in a restored catalog that is behind it (`RestoredCatalogTest`).
+
 ## Files of earlier releases (K7, N162)
 
 Without a sync marker, any invalid tail is damage, which deleted the heuristics about unwritten sectors. A torn write of b29907f then costs a repair from a peer.

@@ -40,7 +40,8 @@ public final class Member {
     private final SetChanger setChanger;
     private final Election election;
     private final EpochSurvey epochSurvey;
-    private final HistoryCopier historyCopier;
+    private final EntryRestorer entryRestorer;
+private final HistoryCopier historyCopier;
     private @Nullable Primary primary;
     private @Nullable Backup backup;
     /** The term that this node leads, or will lead once its promise is durable. */
@@ -64,6 +65,7 @@ public final class Member {
         setChanger = new SetChanger(replica, peers);
         election = new Election(replica, peers, setChanger);
         epochSurvey = new EpochSurvey(replica);
+entryRestorer = new EntryRestorer(replica);
         historyCopier = new HistoryCopier(replica, directory);
         peers.updatePeers();
     }
@@ -231,6 +233,7 @@ public final class Member {
         peers.sendHeartbeats(isHistoryComplete());
         historyCopier.poll();
         epochSurvey.poll();
+entryRestorer.poll();
         if (replica.isConfirmationNeeded()) {
             setChanger.confirmEpoch(() -> {
                 replica.setConfirmationNeeded(false);
