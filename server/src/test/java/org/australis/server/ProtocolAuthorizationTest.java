@@ -53,6 +53,7 @@ class ProtocolAuthorizationTest extends AuthorizationFixture {
             Map.entry("describe_versions", "admin read"),
             Map.entry("lease_record", "admin read"),
             Map.entry("force_vote", "admin"),
+            Map.entry("release_cluster", "admin"),
             Map.entry("list_nodes", "admin read ingest"),
             Map.entry("set_node_state", "admin"));
     private static final Map<Service, String> ROLES_BY_SERVICE = Map.of(

@@ -41,7 +41,7 @@ public final class Member {
     private final Election election;
     private final EpochSurvey epochSurvey;
     private final EntryRestorer entryRestorer;
-private final HistoryCopier historyCopier;
+    private final HistoryCopier historyCopier;
     private @Nullable Primary primary;
     private @Nullable Backup backup;
     /** The term that this node leads, or will lead once its promise is durable. */
@@ -65,7 +65,7 @@ private final HistoryCopier historyCopier;
         setChanger = new SetChanger(replica, peers);
         election = new Election(replica, peers, setChanger);
         epochSurvey = new EpochSurvey(replica);
-entryRestorer = new EntryRestorer(replica);
+        entryRestorer = new EntryRestorer(replica);
         historyCopier = new HistoryCopier(replica, directory);
         peers.updatePeers();
     }
@@ -233,7 +233,7 @@ entryRestorer = new EntryRestorer(replica);
         peers.sendHeartbeats(isHistoryComplete());
         historyCopier.poll();
         epochSurvey.poll();
-entryRestorer.poll();
+        entryRestorer.poll();
         if (replica.isConfirmationNeeded()) {
             setChanger.confirmEpoch(() -> {
                 replica.setConfirmationNeeded(false);
