@@ -43,6 +43,8 @@ to 29 reach an agent, and those between do not.
 
 - **The first marker ends a gap.** Seed 10 of `AgentFaultTest` lost a row at the marker's own time that was written before it. A marker
   bounds only earlier rows. The gap now ends at the marker after the first block, which assumes that no row is written more than a block early.
+- **A first row at the boundary is a proof.** An independent tester, a model, continued a half-lost block with a row at its start time.
+  The row must now be before the boundary. The same tester appended to a rotated file between two runs, so a cursor now names that file too.
 - **inotify reports each creation.** It merges equal consecutive events, so two rotations counted as one. Removals are now watched too,
   and a rename from another directory proves nothing.
 - **A sync before each step is cheap.** It made every path two to three times slower. The run now cuts only up to the last durable cursor.

@@ -73,6 +73,15 @@ class GapTest extends SingleNodeFixture {
     }
 
     @Test
+    void aFirstRowExactlyAtTheBoundaryProvesNothing() {
+        createTable("tied", 1);
+        runWithInput(formatRows("1,1,10") + "#end " + formatTime(2) + "\n", "ingest", "tied", "--marker=#end")
+                .assertSuccess();
+        runWithInput(formatRows("2,1,20") + "#end " + formatTime(6) + "\n", "ingest", "tied", "--marker=#end")
+                .assertFailure("lacks " + createSpan(2, 6));
+    }
+
+    @Test
     void theFirstMarkerWithoutATimeDoesNotEndAGap() {
         createTable("untimed", 1);
         runWithInput(formatRows("1,1,10") + "END\n", "ingest", "untimed", "--marker=END")

@@ -86,7 +86,9 @@ final class Continuity {
         boolean isCompared = overlap == Overlap.REPEAT && !options.skipsCommittedSpans();
         boolean followsEmptySpan = point.history().emptySpans().stream().anyMatch(span -> span.to() == start);
         boolean beginsBefore = earliestRowTime < start && followsRows && (beginsWithProducer || isCompared);
-        if (mayRepeat() && (beginsBefore || (earliestRowTime == start && (beginsWithProducer || followsEmptySpan)))) {
+        // A row exactly at the boundary may be any row of its block.
+        boolean beginsHole = earliestRowTime == start && start < point.boundary();
+        if (mayRepeat() && (beginsBefore || (beginsHole && (beginsWithProducer || followsEmptySpan)))) {
             return start;
         }
         // A restarted producer may begin with an old marker, so only a row or a topic's offsets reach into a hole.

@@ -27,6 +27,11 @@ final class FollowedFile implements LiveInput, Closeable {
     /** The predecessor of the current file. The position of its channel is the end of what has been read. */
     private @Nullable FileChannel previousChannel;
 
+    /** Where the reader has left that file. A later run reports the lines after it again. */
+    private @Nullable TextPosition previousEnd;
+
+    private TextPosition reportedEnd = TextPosition.START;
+
     FollowedFile(Path path, Consumer<String> messages) throws IOException {
         this.path = path;
         watcher = new RotationWatcher(path, messages);
@@ -64,11 +69,14 @@ final class FollowedFile implements LiveInput, Closeable {
         try {
             if (previousChannel != null && previousChannel.size() > previousChannel.position()) {
                 RawLines.rejectLines(
-                        "the end of the predecessor of " + path,
+                        "the predecessor of " + path,
                         Channels.newInputStream(previousChannel),
-                        TextPosition.START,
+                        reportedEnd,
                         "the line was appended to a rotated file after the next file had content",
-                        (lines, _) -> losses.addAll(lines));
+                        (lines, end) -> {
+                            losses.addAll(lines);
+                            reportedEnd = end;
+                        });
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read the predecessor of " + path, exception);
@@ -84,25 +92,31 @@ final class FollowedFile implements LiveInput, Closeable {
     @Override
     public void close() throws IOException {
         try (watcher) {
-            replacePreviousChannel(null);
+            replacePreviousFile(null, TextPosition.START);
         }
     }
 
     private void readFiles(Input input, InputContext context, TextPosition firstStart) throws IOException {
         TextPosition start = firstStart;
+        if (start.predecessor() != null) {
+            replacePreviousFile(OpenFile.findRenamed(path, start.predecessor()), start.predecessor());
+        }
         do {
             OpenFile file = watcher.getCurrentFile();
             GrowingFileStream stream = new GrowingFileStream(path, file, start, watcher::hasLaterContent);
-            context.readText(input, stream, start, stream::addFingerprint);
+            context.readText(
+                    input, stream, start, end -> stream.addFingerprint(end).withPredecessor(previousEnd));
             start = stream.createSuccessorStart();
             watcher.removeCurrentFile();
-            replacePreviousChannel(file.channel.position(stream.getOffset()));
+            replacePreviousFile(file, stream.computeEndPosition());
         } while (watcher.getCurrentFile().verifyDirectSuccession());
     }
 
-    private synchronized void replacePreviousChannel(@Nullable FileChannel channel) throws IOException {
+    private synchronized void replacePreviousFile(@Nullable OpenFile file, TextPosition end) throws IOException {
         try (FileChannel _ = previousChannel) {
-            previousChannel = channel;
+            previousChannel = file == null ? null : file.channel.position(end.offset());
+            previousEnd = end;
+            reportedEnd = end;
         }
     }
 }

@@ -4,13 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.connectors.input.GrowingFileStream;
 import org.australis.connectors.input.OpenFile;
@@ -56,30 +54,18 @@ final class RotationWatcher implements Closeable {
     /** Makes the file of {@code position} current, also if it was renamed within its directory. Returns false if it is gone or has changed. */
     synchronized boolean trySelectFile(TextPosition position) throws IOException {
         for (OpenFile file : List.copyOf(files)) {
-            if (hasPosition(file, position)) {
+            if (file.hasPosition(position)) {
                 while (!files.getFirst().equals(file)) {
                     files.removeFirst().channel.close();
                 }
                 return true;
             }
         }
-        Path directory = Objects.requireNonNull(
-                (Files.isSymbolicLink(path) ? path.toRealPath() : path.toAbsolutePath()).getParent());
-        for (String name : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
-            Path entry = directory.resolve(name);
-            OpenFile file =
-                    OpenFile.readInode(entry, LinkOption.NOFOLLOW_LINKS) == OpenFile.parseInode(position.fingerprint())
-                                    && Files.isRegularFile(entry)
-                            ? OpenFile.tryOpen(entry, false)
-                            : null;
-            if (file != null && hasPosition(file, position)) {
-                files.addFirst(file);
-                return true;
-            } else if (file != null) {
-                file.channel.close();
-            }
+        OpenFile renamedFile = OpenFile.findRenamed(path, position);
+        if (renamedFile != null) {
+            files.addFirst(renamedFile);
         }
-        return false;
+        return renamedFile != null;
     }
 
     /** A writer appends to the old file until it reopens the path, so only content shows that it has left the current one. */
@@ -152,10 +138,6 @@ final class RotationWatcher implements Closeable {
                 file.channel.close();
             }
         }
-    }
-
-    private static boolean hasPosition(OpenFile file, TextPosition position) throws IOException {
-        return file.computeFingerprint(position.offset()).equals(position.fingerprint());
     }
 
     private int takeCreationCount() throws IOException {

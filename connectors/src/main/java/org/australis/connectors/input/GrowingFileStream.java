@@ -39,8 +39,8 @@ public final class GrowingFileStream extends InputStream {
         }
     }
 
-    public long getOffset() {
-        return offset;
+    public TextPosition computeEndPosition() throws IOException {
+        return new TextPosition(offset, lastPosition.lineCount(), "", file.computeFingerprint(offset));
     }
 
     @Override

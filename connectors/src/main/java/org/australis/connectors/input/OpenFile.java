@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,24 @@ public final class OpenFile {
         }
     }
 
-    public static long parseInode(String fingerprint) {
-        return Long.parseLong(fingerprint.substring(0, fingerprint.indexOf(' ')));
+    /** Returns the file of {@code position} if the directory of {@code path} has it under any name, or else null. */
+    public static @Nullable OpenFile findRenamed(Path path, TextPosition position) throws IOException {
+        Path directory = (Files.isSymbolicLink(path) ? path.toRealPath() : path).resolveSibling(".");
+        for (String name : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
+            Path entry = directory.resolve(name);
+            boolean hasInode = position.fingerprint().startsWith(readInode(entry, LinkOption.NOFOLLOW_LINKS) + " ");
+            OpenFile file = hasInode && Files.isRegularFile(entry) ? tryOpen(entry, false) : null;
+            if (file != null && file.hasPosition(position)) {
+                return file;
+            } else if (file != null) {
+                file.channel.close();
+            }
+        }
+        return null;
+    }
+
+    public boolean hasPosition(TextPosition position) throws IOException {
+        return computeFingerprint(position.offset()).equals(position.fingerprint());
     }
 
     /** Returns the inode, and a checksum of the first and last bytes before {@code offset} or else the creation time. Inodes are reused. */

@@ -84,6 +84,16 @@ class FollowedFileTest {
         assertThat(readValue()).isEqualTo(4);
         appendText(oldPath, "2027-01-01,5\n");
         assertThat(file.takeLosses()).extracting(Rejection::text).containsExactly("2027-01-01,5");
+
+        closeFile();
+        appendText(oldPath, "2027-01-01,6\n");
+        appendText(path, "7;2027-01-01\n");
+        state = InputCursor.decodeCursor(new InputCursor("", 0, "", false, null, state).encodeCursor())
+                .state();
+        assertThat(tryRestart()).isTrue();
+        openReader();
+        assertThat(readValue()).isEqualTo(7);
+        assertThat(file.takeLosses()).extracting(Rejection::text).containsExactly("2027-01-01,5", "2027-01-01,6");
     }
 
     @Test
