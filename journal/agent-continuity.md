@@ -45,6 +45,8 @@ to 29 reach an agent, and those between do not.
   bounds only earlier rows. The gap now ends at the marker after the first block, which assumes that no row is written more than a block early.
 - **A first row at the boundary is a proof.** An independent tester, a model, continued a half-lost block with a row at its start time.
   The row must now be before the boundary. The same tester appended to a rotated file between two runs, so a cursor now names that file too.
+- **A named file covers its first row to its last.** Two rotated files that share a block, sent by one command each, then lost a row of a
+  hole. Files with markers now fill a hole only between them. Without markers, the user must pass both to one command.
 - **inotify reports each creation.** It merges equal consecutive events, so two rotations counted as one. Removals are now watched too,
   and a rename from another directory proves nothing.
 - **A sync before each step is cheap.** It made every path two to three times slower. The run now cuts only up to the last durable cursor.
@@ -66,6 +68,17 @@ work had saturated, so only large differences count. The versions alternated, th
 
 Throughput is unchanged within the noise. Latency rises by about 14 ms, the cursor's sync on that disk. With a sync before each step, an earlier
 series took 12.9 to 15.6 s, 12.8 to 13.7 s and 13.4 to 17.5 s, against 3.9 to 8.1 s for 8c515bd9.
+
+## Fault seeds
+
+Of 148 seeds from 1000 to 1199, run before the testers' findings were fixed, 142 accounted for every row.
+
+| Seeds | Failure |
+|---|---|
+| 1080, 1084 | A new file was written and truncated unseen (N427). The test now truncates only a file that an agent has read. |
+| 1112 | A late first row of a new file counted as a repetition, and stopped the agent. The test now passes `--on-overlap continue` with `--max-lag`. |
+| 1147 | The timeout, on a saturated machine, after three restarts of the broker. |
+| 1003, 1128 | A stopped agent ended without output, at about the time when the shell that had started the test exited. |
 
 ## What remains unknowable
 

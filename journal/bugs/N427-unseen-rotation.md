@@ -1,6 +1,6 @@
 # N427: A rotation that no agent saw lost the rest of the old file
 
-Status: fixed
+Status: open
 
 Found by the operator tester, a model. The record had 80 of 120 rows after a rotation while a restarted agent waited for the cluster.
 
@@ -23,4 +23,8 @@ a copy and the truncation, or to an empty file that was then truncated. The agen
 
 **Tests.** `RotationTest`. Its three cases `aFileThatNoAgentHasSeen...` are expected to fail.
 
-**Closed** by [the redesign](../agent-continuity.md). No file is guessed. A rotation that no agent has watched leaves a gap. `RotationTest.aFileThatNoAgentHasSeenLeavesAHoleThatItCanFill`.
+**Narrowed** by [the redesign](../agent-continuity.md). No file is guessed. A rotation that no agent has watched leaves a gap. `RotationTest.aFileThatNoAgentHasSeenLeavesAHoleThatItCanFill`.
+
+**Still open.** A new file that is written and truncated before the agent first reads it equals one that never had those bytes, and inotify
+reports a truncation as a write. Stopping would mean a gap at every rotation. Seed 1080 of `AgentFaultTest` hit this within 7 ms.
+`FollowedFileTest.aSuccessorThatIsWrittenAndTruncatedUnseenIsNoDirectOne` is expected to fail.

@@ -99,6 +99,12 @@ final class AgentFaultScenario implements AutoCloseable {
             runStep(Step.values()[faultRandom.nextInt(Step.values().length)]);
             superviseAgents();
         }
+        runStep(Step.HEAL);
+        // Every gap has ended, so each of these rows is in the record, unless the clock makes it late.
+        int firstHealthyIndex = readableTags.size();
+        writeRows(12, true);
+        List<String> healthyTags = List.copyOf(readableTags.subList(firstHealthyIndex, readableTags.size()));
+        audit.requireTags(healthyTags);
         audit.endRequiredRows();
         runStep(Step.HEAL);
         killAllAgents();
@@ -119,11 +125,13 @@ final class AgentFaultScenario implements AutoCloseable {
         statuses.stream()
                 .filter(status -> !status.listHoles().isEmpty())
                 .forEach(status -> executeSql("ALTER STREAM '" + status.name() + "' INTO " + table + " CLOSE"));
-        audit.assertExactlyOnce(
-                RowAudit.findTags(SingleNodeFixture.readRecord(table)),
-                storedTags,
-                RowAudit.readTags(rejectsFile),
-                statuses);
+        List<String> recordTags = RowAudit.findTags(SingleNodeFixture.readRecord(table));
+        List<String> loggedTags = RowAudit.readTags(rejectsFile);
+        assertThat(healthyTags)
+                .as("rows without a fault")
+                .allMatch(tag -> recordTags.contains(tag)
+                        || (boundary == Boundary.CLOCK && (loggedTags.contains(tag) || audit.wasWrittenLate(tag))));
+        audit.assertExactlyOnce(recordTags, storedTags, RowAudit.readTags(rejectsFile), statuses);
     }
 
     /** Returns the steps, the rows and the output of the ended agents. */
@@ -170,7 +178,10 @@ final class AgentFaultScenario implements AutoCloseable {
                     mayHaveGap = true;
                 }
             }
-            case HEAL -> healAndWaitForRecord();
+            case HEAL -> {
+                healAndWaitForRecord();
+                input.markRead();
+            }
         }
     }
 
@@ -279,6 +290,10 @@ final class AgentFaultScenario implements AutoCloseable {
                     case CLOCK -> List.of("--max-lag=" + MAX_LAG_MILLIS + "ms", "--max-disorder=1s");
                 });
         arguments.add("--on-gap=" + (abandonsGaps ? "abandon" : "hold"));
+        if (boundary == Boundary.CLOCK) {
+            // A late first row of a new file or topic would count as a repetition, and stop the agent.
+            arguments.add("--on-overlap=continue");
+        }
         if (namesStreams) {
             arguments.add("--all-streams");
         }

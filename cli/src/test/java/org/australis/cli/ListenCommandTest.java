@@ -55,6 +55,11 @@ class ListenCommandTest extends SingleNodeFixture {
             sendText(new Socket(LOOPBACK, port), formatRows("2,1,20"));
             ingest.waitForOutput("the row is late");
             assertThat(rejects).content().hasLineCount(3).startsWith("{}").contains("00:00:02,1,20");
+            try (Socket socket = new Socket(LOOPBACK, port)) {
+                socket.setSoLinger(true, 0);
+            }
+            ingest.waitForOutput("skipped.*connection 5: ");
+            assertThat(rejects).content().hasLineCount(4);
         }
     }
 

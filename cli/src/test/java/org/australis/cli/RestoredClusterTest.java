@@ -81,6 +81,9 @@ class RestoredClusterTest extends RestoreFixture {
         }
         assertThat(expectedRecord.split(" ")).hasSize(7);
         restartNode(this::restoreCopy);
+        for (Path part : List.of(oldFile, file)) {
+            runCommand("ingest", "divided", part, "--marker=#end", "--resume").assertFailure("rows of holes");
+        }
         assertThat(runCommand("ingest", "divided", file, oldFile, "--marker=#end", "--resume", "--close")
                         .assertSuccess()
                         .errors())
@@ -88,19 +91,20 @@ class RestoredClusterTest extends RestoreFixture {
         assertThat(readRecord("divided")).isEqualTo(expectedRecord);
     }
 
-    @Test
-    void aLateRowOfLiveInputDoesNotCloseAHole() throws Exception {
-        String table = "late";
+    @ParameterizedTest
+    @ValueSource(strings = {"skip", "fail"})
+    void aLateRowOfLiveInputDoesNotCloseAHole(String policy) throws Exception {
+        String table = "late_" + policy;
         Path file = ingestAndRestore(table);
-        runWithInput(
-                        formatRows("6,1,60", "2.5,1,25") + formatMarker(7),
-                        "ingest",
-                        table,
-                        "--marker=#end",
-                        "--stream=1",
-                        "--from=boundary",
-                        "--on-error=skip")
-                .assertSuccess();
+        CommandResult result = runWithInput(
+                formatRows("6,1,60", "2.5,1,25") + formatMarker(7),
+                "ingest",
+                table,
+                "--marker=#end",
+                "--stream=1",
+                "--from=boundary",
+                "--on-error=" + policy);
+        assertThat(result.exitCode()).isEqualTo(policy.equals("skip") ? 0 : 1);
         runCommand("ingest", table, file, "--marker=#end", "--resume", "--all-streams", "--close")
                 .assertSuccess();
         assertThat(readRecord(table)).isEqualTo("1,11,10 1,11,30 1,11,40 1,11,60");

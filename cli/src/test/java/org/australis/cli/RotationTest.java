@@ -110,6 +110,19 @@ class RotationTest extends SingleNodeFixture {
     }
 
     @Test
+    void theBackupOfACorrectedFileStopsTheAgentUntilItIsDeleted() throws Exception {
+        createTable("backup", 1);
+        Path file = writeFile("1,1,11", "3,1,x");
+        runCommand("ingest", "backup", file, "--follow").assertFailure("line 3");
+        Path backup = Files.move(file, directory.resolve("edited.backup"));
+        Files.writeString(file, formatRows("1,1,10", "3,1,30"));
+        runCommand("ingest", "backup", file, "--follow").assertFailure("line 3");
+        Files.delete(backup);
+        startFollowing("backup", file, "--from=boundary").close();
+        assertThat(SpooledRowsTest.closeAndReadRecord("backup")).isEqualTo("1,11,10 1,11,30");
+    }
+
+    @Test
     void aRenamedFileWithABadFirstRowIsReadToItsUnterminatedLastLine() throws Exception {
         createTable("early", 1);
         Path file = writeFile("1,1,x");

@@ -56,6 +56,10 @@ final class RowAudit {
                 tag, (_, row) -> row.time() < Timestamps.fromInstant(boundary) ? null : row));
     }
 
+    boolean wasWrittenLate(String tag) {
+        return !rowsByTag.containsKey(tag);
+    }
+
     /** Later rows only advance the boundary. The last of them are unread when the streams are closed. */
     void endRequiredRows() {
         hasEnded = true;
@@ -83,6 +87,7 @@ final class RowAudit {
                 .as("duplicated rows")
                 .isEmpty();
         assertThat(requiredTags)
+                .isNotEmpty()
                 .filteredOn(tag -> !seenTags.contains(tag))
                 .as("lost rows")
                 .isEmpty();

@@ -31,12 +31,13 @@ class SourceOutageTest extends SingleNodeFixture {
         try (CommandProcess agent = startCommand("ingest", "unresolved", file, "--follow")) {
             agent.waitForOutput("rows read 0");
             node.close();
-            appendText(file, formatTime(1) + ",1,1\n" + formatTime(3) + ",2,3\n");
+            appendText(file, formatTime(1) + ",1,1\n" + formatTime(3) + ",2,3\n" + formatTime(9) + ",1,9\n");
+            agent.waitForOutput("retrying");
         } finally {
             restartNode();
         }
         try (CommandProcess _ = startCommand("ingest", "unresolved", file, "--follow")) {
-            assertThat(readRecordUntil("unresolved", 2)).isEqualTo("1,11,1");
+            assertThat(readRecordUntil("unresolved", 8)).isEqualTo("1,11,1 2,12,3");
         }
     }
 

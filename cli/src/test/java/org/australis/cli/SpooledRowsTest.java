@@ -123,7 +123,7 @@ class SpooledRowsTest extends SingleNodeFixture {
     void aRowBehindTheBoundaryOfAnEarlierRunIsLateInContinuedInput() throws Exception {
         createTable("piped", 1);
         startFollowing("piped", writeFile("1,1,10", "3,1,30")).close();
-        runWithInput(formatRows("2,1,20", "1,1,11"), "ingest", "piped", "--on-error=skip", "--close")
+        runWithInput(formatRows("2,1,20", "1,1,11"), "ingest", "piped", "--from=boundary", "--on-error=skip", "--close")
                 .assertSuccess();
         assertThat(readRecord("piped")).isEqualTo("1,11,10 1,11,20 1,11,30");
     }

@@ -27,6 +27,9 @@ final class Continuity {
     private long startBoundary = Timestamps.END;
     private long inputEnd = Timestamps.END;
 
+    /** Files fill a hole only between their markers, since another file may have the rest of a block. */
+    private long fillEnd = Timestamps.END;
+
     Continuity(Mode mode, ContinuityOptions options, @Nullable InputCursor cursor) {
         this.mode = mode;
         this.options = options;
@@ -47,12 +50,14 @@ final class Continuity {
         earliestRowTime = Math.min(earliestRowTime, earliestHeldTime);
         completeFrom = mode.isFinite() ? earliestRowTime : feed.getCompleteFrom();
         startBoundary = feed.getStartBoundary();
+        fillEnd = mode == Mode.FILES && startBoundary != Timestamps.END ? feed.getBoundary() : Timestamps.END;
         mayFeedRepeat = feed.mayRepeatInput();
         inputId = mode == Mode.TOPIC ? feed.getInputId() : inputId;
     }
 
     /** Declares that the input's rows and markers end at {@code time}. Input without any says only what {@code --until} or {@code --close} says. */
     void recordEnd(long time, boolean hasFinalBoundary) {
+        fillEnd = hasFinalBoundary ? Timestamps.END : fillEnd;
         if (time != Timestamps.BEGINNING) {
             inputEnd = time;
         } else if (hasFinalBoundary) {
@@ -97,7 +102,8 @@ final class Continuity {
             return start;
         }
         if (start < point.boundary()) {
-            return Math.min(options.completeFrom(), needsRow ? Math.max(completeFrom, earliestRowTime) : completeFrom);
+            long from = mode == Mode.FILES && startBoundary != Timestamps.END ? startBoundary : completeFrom;
+            return Math.min(options.completeFrom(), needsRow ? Math.max(from, earliestRowTime) : from);
         }
         if ((inputId != null && inputId.equals(point.history().inputId()))
                 || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd())) {
@@ -126,6 +132,10 @@ final class Continuity {
     /** Returns whether input that begins after the boundary of a stream declares the span between them empty, without a proof. */
     boolean declaresGapsEmpty() {
         return declaresGapsEmpty;
+    }
+
+    long getFillEnd() {
+        return fillEnd;
     }
 
     long getEarliestRowTime() {

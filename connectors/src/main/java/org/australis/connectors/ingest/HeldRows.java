@@ -31,6 +31,7 @@ final class HeldRows {
 
     private final Continuity continuity;
     private final Consumer<Batch> replacedRows;
+    private long resumeBoundary = Timestamps.END;
 
     /** {@code replacedRows} durably stores the rows of a failed input that its correction lacks. */
     HeldRows(Continuity continuity, Consumer<Batch> replacedRows) {
@@ -38,8 +39,9 @@ final class HeldRows {
         this.replacedRows = replacedRows;
     }
 
-    /** Adds rows of the spool of an ended run. Call it for the older spools first. */
-    void addRecoveredRows(RunDirectory.InputState input, @Nullable Overlap overlap, Batch rows) {
+    /** Adds the rows from {@code boundary} on of the spool of an ended run. Call it for the older spools first. */
+    void addRecoveredRows(RunDirectory.InputState input, @Nullable Overlap overlap, Batch rows, long boundary) {
+        resumeBoundary = Math.min(resumeBoundary, boundary);
         String inputId = Objects.requireNonNullElse(input.inputId(), "");
         if (inputId.equals(continuity.getInputId())) {
             ownRows.addRows(rows);
@@ -80,9 +82,8 @@ final class HeldRows {
     RowSorter.Release releaseRows(long limit, long targetBytes, Consumer<Batch> ownRowsListener) {
         List<RowSorter> sorters = Stream.concat(earlierLayers.values().stream().map(Layer::sorter), Stream.of(ownRows))
                 .toList();
-        List<RowSorter.Release> releases = sorters.stream()
-                .map(sorter -> sorter.releaseRows(limit, targetBytes))
-                .toList();
+        List<RowSorter.Release> releases = new ArrayList<>();
+        sorters.forEach(sorter -> releases.add(sorter.releaseRows(limit, targetBytes)));
         long to = releases.stream().mapToLong(RowSorter.Release::to).min().orElseThrow();
         List<Batch> batches = new ArrayList<>();
         for (RowSorter.Release release : releases) {
@@ -130,9 +131,9 @@ final class HeldRows {
         return Batch.concatenate(batches);
     }
 
-    /** Input without a row repeats nothing. */
+    /** Input without a new row, such as a backfill, neither repeats nor corrects held rows. */
     private @Nullable Overlap findOwnOverlap() {
-        return continuity.getEarliestRowTime() == Timestamps.END ? Overlap.CONTINUE : continuity.getOverlap();
+        return ownRows.getRowsEnd() <= resumeBoundary ? Overlap.CONTINUE : continuity.getOverlap();
     }
 
     /** Each count cancels one row with its hash. */

@@ -26,6 +26,7 @@ final class ReaderFeed implements RowFeed {
     private final @Nullable DisorderFilter filter;
 
     private ReadState state;
+    private long earliestMarker = Timestamps.END;
     private long latestMarker = Timestamps.BEGINNING;
     private long idlePeriod = ReadActivity.BUSY;
     private long idleCheckNanos = System.nanoTime();
@@ -71,6 +72,7 @@ final class ReaderFeed implements RowFeed {
         RowChunk chunk = Objects.requireNonNullElse(reader.pollChunk(timeoutNanos), RowChunk.EMPTY);
         if (filter == null) {
             chunk = chunkFilter.filterChunk(chunk);
+            earliestMarker = Math.min(earliestMarker, chunk.getMarker().orElse(Timestamps.END));
             latestMarker = Math.max(latestMarker, chunk.getMarker().orElse(Timestamps.BEGINNING));
             chunk.getRejections().forEach(rejections);
             return chunk.getRows();
@@ -111,7 +113,7 @@ final class ReaderFeed implements RowFeed {
 
     @Override
     public long getStartBoundary() {
-        return filter == null ? Timestamps.END : filter.getStartBoundary();
+        return filter == null ? earliestMarker : filter.getStartBoundary();
     }
 
     @Override

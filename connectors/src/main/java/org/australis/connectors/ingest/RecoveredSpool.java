@@ -28,7 +28,7 @@ final class RecoveredSpool {
     final long heldEnd;
 
     /** The nanosecond after the latest taken row. */
-    private long takenEnd = Timestamps.BEGINNING;
+    long takenEnd = Timestamps.BEGINNING;
 
     RecoveredSpool(RunDirectory directory, Source source) {
         this.directory = directory;
@@ -54,10 +54,6 @@ final class RecoveredSpool {
                 .collect(Collectors.toMap(
                         Map.Entry::getKey,
                         entry -> new StreamHistory(entry.getValue(), List.of(), inputState.inputId())));
-    }
-
-    boolean hasTakenRows() {
-        return takenEnd != Timestamps.BEGINNING;
     }
 
     boolean isAcknowledged() {

@@ -154,10 +154,9 @@ final class SpoolRecovery implements AutoCloseable {
     void takeHeldRows(String stream, ResumePoint point, HeldRows heldRows, @Nullable Overlap overlap) {
         for (RecoveredSpool spool : openSpools.values()) {
             Batch rows = spool.takeHeldRows(stream).slice(findSentBoundary(stream), Timestamps.END);
-            heldRows.addRecoveredRows(
-                    spool.inputState,
-                    spool.cursor != null && spool.cursor.overlap() != null ? spool.cursor.overlap() : overlap,
-                    rows.slice(point.boundary(), Timestamps.END));
+            Overlap known = spool.cursor != null && spool.cursor.overlap() != null ? spool.cursor.overlap() : overlap;
+            Batch newRows = rows.slice(point.boundary(), Timestamps.END);
+            heldRows.addRecoveredRows(spool.inputState, known, newRows, point.boundary());
             for (Span span : point.abandonedSpans().toList()) {
                 progress.storeAbandonedRows(rows.slice(span.from(), span.to()));
             }
@@ -216,7 +215,7 @@ final class SpoolRecovery implements AutoCloseable {
     void deleteFinishedSpools(Source source, long sentTime) {
         for (RecoveredSpool spool : List.copyOf(openSpools.values())) {
             if (spool.isFinished(sentTime)) {
-                if (spool.hasTakenRows()) {
+                if (spool.takenEnd != Timestamps.BEGINNING) {
                     source.sync();
                 }
                 spool.source.sync();
@@ -237,6 +236,7 @@ final class SpoolRecovery implements AutoCloseable {
 
     private void closeSpool(RecoveredSpool spool) {
         openSpools.remove(spool.directory.getName());
+        spool.source.sync();
         spool.source.close();
     }
 
@@ -264,8 +264,7 @@ final class SpoolRecovery implements AutoCloseable {
     private List<RunDirectory> listUnopenedDirectories() {
         return registry.listDirectories().stream()
                 .filter(directory -> !openSpools.containsKey(directory.getName()))
-                .filter(directory ->
-                        ownDirectory == null || !ownDirectory.getName().equals(directory.getName()))
+                .filter(run -> ownDirectory == null || !ownDirectory.getName().equals(run.getName()))
                 .toList();
     }
 
@@ -287,8 +286,7 @@ final class SpoolRecovery implements AutoCloseable {
                 if (exception.code() != AustralisException.Code.CONFLICT) {
                     throw exception;
                 } else if (attemptCount == UNREPORTED_ATTEMPT_COUNT) {
-                    messages.accept(
-                            "another ingest is sending the spool " + directory.path() + "; waiting until it is done");
+                    messages.accept("another ingest is sending " + directory.path() + "; waiting until it is done");
                 }
             }
             Thread.sleep(StreamLocks.POLL_INTERVAL);

@@ -110,8 +110,9 @@ final class StreamCursor {
                 resumePoint, span.from(), resumePoint.isPresent(previousTime) || isSent(previousTime));
         coveredFrom =
                 Math.max(Math.max(coveredFrom, continuity.getAvailableFrom(resumePoint)), Math.max(span.from(), from));
-        sentSpans.add(coveredFrom, Math.min(span.to(), to));
-        if (span.from() == resumePoint.boundary()) {
+        boolean isHole = span.from() < resumePoint.boundary();
+        sentSpans.add(coveredFrom, isHole ? Math.min(Math.min(span.to(), to), continuity.getFillEnd()) : to);
+        if (!isHole) {
             extendedFrom = coveredFrom;
             if (coveredFrom > span.from()) {
                 continuity.recordGap(resumePoint);

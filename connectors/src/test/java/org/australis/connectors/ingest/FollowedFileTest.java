@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class FollowedFileTest {
@@ -137,6 +138,19 @@ class FollowedFileTest {
                 assertThat(watcher.hasLaterContent()).isTrue();
                 assertThat(watcher.mayHaveMissedFile()).isEqualTo(value == 3);
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N427", withExceptions = AssertionError.class)
+    void aSuccessorThatIsWrittenAndTruncatedUnseenIsNoDirectOne() throws IOException {
+        try (RotationWatcher watcher = new RotationWatcher(path, _ -> {})) {
+            synchronized (watcher) {
+                Files.delete(path);
+                Files.writeString(path, formatFile(2));
+                Files.writeString(path, formatFile(3));
+            }
+            assertThat(watcher.hasLaterContent() && watcher.mayHaveMissedFile()).isTrue();
         }
     }
 
