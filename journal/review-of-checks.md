@@ -120,3 +120,49 @@ The same reading of the dataflow found two defects. Neither gave a wrong row.
 
 A drain can still last until `PURGE` if an earlier stage has failed on every replica and no replica of the record has reached the end.
 `DroppedRecordTest` and `UncopiedHistoryTest` each fail with their fix reverted; both reverts are planted bugs.
+
+## Changes of the proofs of continuity and of the heads
+
+A model that wrote none of these changes read every modified or deleted test, invariant and planted bug from 8c515bd9 to 77f02a64.
+It ran only the dropped cases of `RestoredClusterTest` and the tests that it then tightened, which another author was asked to check.
+Every planted edit still matches its file once. That they are caught is their authors' report.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `RestoredClusterTest` fills a block from two rotated files in one command, not in one command each | **Hid a regression.** In either order both commands exited with 0, and the stable record had 6 of 7 rows. Fixed in 77f02a64: each file alone now fails and leaves the hole. Without markers, `--resume` still skips such an overlap. |
+| `AgentFaultTest` accepts a required row in a gap file, and waits for committed input instead of stable output | Stricter about losses: every row must be stored or in a named span. Nothing bounded the holes; rows after the last fault must now be in the record. Stable output is still checked only at the end. It truncates no unread file, since that loses rows (N427, an expected failure). |
+| `RowAudit` no longer demands that some row is required | **Restored.** |
+| `UdpListenerTest` ends at a fake sink; `SourceOutageTest` kills an agent that may have read nothing; the tests of a rewrite during a wait, an editor's backup and a fatal late row beside a hole are deleted | **Restored**, except the rewrite during a wait. A reset connection covers the path from a loss to a bad row. The late row found a bug: a backfill with `--close` replaced held rows. |
+| Directed tests with one fragment now run on heads, and seven planted bugs moved with them | As strict for heads. **`ScanInput`, `SUnion`, `lane.Lane` and `ScanRecomputation` still serve queries of several fragments**, and nothing shows that a test catches those bugs there. Open. |
+| The lifecycle workload has three new actions | Stricter, but its pinned seeds name other runs. N5, N6 and N225 also have directed tests. **N504 has none**, and two planted bugs may escape. Open. |
+| `queryOnSlowCoresIsNotStalled` tolerates `SPAN_COMPUTATIONS` | **Hid a regression:** the seed now computes a span 4 times, with a limit of 3. It is now a separate expected failure of N460. |
+| K33's only expected failure passes on a head | **Restored** with `parallelism = 2`, where a row is 1.3 s late. |
+| The new expected failures of `StormTest` and `InvariantTest` accepted any violation | **Narrowed** to one severity. |
+| `ReleasedDataTest` closed every stream, which abandons any hole | **Narrowed** to the streams without a spool or stored boundary. The records are still exact. |
+| `QueryDriver` accepts a gap from the input that was acknowledged at a drop; `LateStatementTest` expects 2 rows | Accepted for N815. No delivered row may be in the gap. |
+| `UpgradedAgentTest`, `RepeatedRejectionTest` and a running agent after a restore need `--resume`; `RestoredPauseTest` repeats its pause | Accepted. A stop or a hole replaces a guess, and committed rows are unchanged. |
+| `ClockSkew` accepts the start of N224. The tests of K18, K29, N37, N121, N224 and N247 assert the present behaviour | Accepted as documented limits. They are not fixes. |
+| `staged` chains stay in their `regions` | Accepted, but four classes of tests may cross fewer regions. |
+| `VersionedTableDiskTest` bounds the spool of a staged join | As strict there. It does not bound a head's spill file. |
+
+### As strict
+
+| Old tests | Replacement |
+|---|---|
+| Guessed rotations (N427, N651), `SuccessorDetectorTest`, recreated and trimmed topics, growing files | The exact hole, the record after it is filled, and `FollowedFileTest`. |
+| K6, K30, N119, N276, `PipeLineStreamTest` | The stop or refusal, each option's outcome, the bad-rows file, and `ByteSpoolTest`. |
+| The message "an earlier run has rejected"; "rows read" in an outage | The record or the captured bytes. `DigestSetTest` went with its class. |
+| K5, K7, N162 | The refusal or the reported damage, and the whole data afterwards. |
+| N542, N701, N702, `KafkaPublisherTest` | The exact delivered end under three faults, and typed errors end to end. The durable frontier introduces N830, a new expected failure. |
+| N446 and N654 by seed | Directed tests. |
+| K14, N246, N560, `SuccessorStreamTest`, `StreamAdministrationTest`, `UpgradedMembershipTest`, `DelayedScriptTest` | The prescribed refusal, fence or start, with the earlier assertions about rows. |
+| N240, `PauseGuardTest` | `HttpApiTest`, for a delay anywhere. A delayed `ALTER STREAM` is covered by neither. |
+| K15, bounded alert state, `UnstartableCommandTest`, a failed record in Python | No forgotten id, no lost trigger, and an error instead of a warning. Subscribers agree on `row_id`, not on `id`. |
+| `SessionAuthenticationTest` | The target refuses the claim that the relay used to rewrite. |
+| `QueryPlacerTest`, `PlanShapeTest`, `ForkPlanTest` | The exact new placement and plans. |
+| `TentativeRows`, `SubsetOracle`, `RecordOracle`, `RecordChecker` and their tests | Stricter. `ExactLabels` applies only to one fragment. |
+| `QueryStatusTest`, `ResumedSiteLabelTest`, `StalledDiskTest`, `DamagedTailTest`, an eviction in `FailureAfterRestartTest` | Other queries or slower steps restore the trigger. N445 with a partitioned `TUMBLE` is reported as a safety violation, and is not pinned. |
+| `BufferMemoryTest` | The limit and the input both shrink by a third. |
+| The other tests | New options, signatures and cases. |
