@@ -24,6 +24,7 @@ final class PartitionReader {
     private long stableFrontier = Timestamps.BEGINNING;
     private long committedFrontier = Timestamps.BEGINNING;
     private long closedRowsEnd = Timestamps.END;
+    private long liveFrontier = Timestamps.BEGINNING;
     private long neededFrom = Timestamps.BEGINNING;
     private long newestOriginNanos = Long.MIN_VALUE;
     private long lastProgressNanos = Long.MIN_VALUE;
@@ -76,7 +77,7 @@ final class PartitionReader {
         return newestOriginNanos;
     }
 
-    /** Returns when a live span or a commit was last reported. */
+    /** Returns when a new live span or a commit of backlog was last reported. */
     long getLastProgressNanos() {
         return lastProgressNanos;
     }
@@ -101,7 +102,9 @@ final class PartitionReader {
         }
         long frontier = session.findCommittedFrontier(streams);
         if (frontier > committedFrontier) {
-            lastProgressNanos = committedFrontier == Timestamps.BEGINNING ? lastProgressNanos : clock.monotonicNanos();
+            if (frontier > liveFrontier) {
+                recordProgress();
+            }
             committedFrontier = frontier;
             closedRowsEnd = frontier == Timestamps.END ? session.findRowsEnd(streams) : Timestamps.END;
         }
@@ -109,9 +112,24 @@ final class PartitionReader {
     }
 
     void reportLiveSpan(StreamSpan span, long originNanos) {
+        if (originNanos > newestOriginNanos && span.streams().intersects(streams)) {
+            recordProgress();
+        }
+        replayLiveSpan(span, originNanos);
+    }
+
+    /** What precedes the first frontier is the state at which the reader was opened, of any age. */
+    private void recordProgress() {
+        if (committedFrontier != Timestamps.BEGINNING) {
+            lastProgressNanos = clock.monotonicNanos();
+        }
+    }
+
+    /** Passes on a span without counting it as a sign of life. */
+    void replayLiveSpan(StreamSpan span, long originNanos) {
         if (span.streams().intersects(streams)) {
             newestOriginNanos = Math.max(newestOriginNanos, originNanos);
-            lastProgressNanos = clock.monotonicNanos();
+            liveFrontier = Math.max(liveFrontier, span.to());
             listener.onLiveSpan(
                     span.streams().equals(streams) ? streams : BitSets.intersectSets(span.streams(), streams),
                     span.from(),

@@ -57,6 +57,7 @@ final class StallClassifier {
                 return List.of();
             }
             isKnown &= creationNanos <= minNanos
+                    || reader.getNewestOriginNanos() != Long.MIN_VALUE
                     || !(hasResponsiveSource
                             || reader.getInput()
                                     .getLinks()

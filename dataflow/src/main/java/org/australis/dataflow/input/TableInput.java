@@ -127,7 +127,7 @@ final class TableInput {
         List<LiveSpans.Entry> recentSpans = partition.getLiveSpans().listEntries();
         endpoint.scheduler().execute(() -> {
             if (partition.getReaders().contains(reader)) {
-                recentSpans.forEach(entry -> reader.reportLiveSpan(entry.span(), entry.originNanos()));
+                recentSpans.forEach(entry -> reader.replayLiveSpan(entry.span(), entry.originNanos()));
             }
         });
         return reader;

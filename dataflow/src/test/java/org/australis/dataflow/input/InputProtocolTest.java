@@ -303,6 +303,23 @@ class InputProtocolTest {
         assertThat(listRows(readBuffered(reader, 10, false))).containsExactly(COMMITTED_ROW);
     }
 
+    @Test
+    void spansThatAreReplayedToANewReaderDoNotDelayItsStall() {
+        first.commitLiveSegment(COMMITTED_SEGMENT);
+        world.runFor(SECOND);
+        ScanReader firstReader = cluster.openReader();
+        world.runFor(SECOND / 2);
+        ScanReader secondReader = cluster.openReader();
+
+        world.runFor(6 * SECOND / 10);
+
+        for (ScanReader reader : List.of(firstReader, secondReader)) {
+            assertThat(reader.findStallCause())
+                    .extracting(MissingInput::cause)
+                    .containsExactly(MissingInput.Cause.SILENT);
+        }
+    }
+
     private InputRows readOffer(ScanReader reader) {
         first.offerSegment(OFFERED_SEGMENT);
         world.runFor(SECOND);
