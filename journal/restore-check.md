@@ -32,7 +32,7 @@ Four runs first reported that `status` did not show the hold. The check had look
 ## The partition that did not return
 
 Two nodes had a later catalog copy than the restored voters' log. After these copies were deleted and the cluster was released, the streams of one partition stayed `unknown` through two restarts,
-and the query gave the cause `link`. `FORCE RECOVERY` was refused, because the partition had a primary. That primary led in epoch 4. The restored catalog may still have had epoch 3, with other members; this was not verified.
+and the query gave the cause `link`. `FORCE RECOVERY` was refused, because the partition had a primary. That primary led in epoch 4. The author of the restore found that the restored catalog had an older epoch, and made the members record theirs. A copy of that cluster then recovered. The check was not repeated.
 
 ## Not checked
 
