@@ -46,3 +46,18 @@ Tentative lanes take a median of 2.03 steps per tick (95th percentile 3.08, maxi
   lagging source for which it waited.
 - **Replays in lockstep.** Sixteen backfills reached their largest windows together and failed on the node's quota. `BacklogAdmission` lets the largest finish first. Its first version did so
   whenever the node's state was large; on real processes each query then fetched the backlog alone, 2.4 GB for 100 MB of input. It now applies only to large replays.
+
+## On real processes
+
+The simulation passed, and the first 30 s storms on 36 nodes with 200 queries did not recover, where 8c515bd9 corrects in 16 to 20 s. It charges no CPU for planning and labels,
+and has few streams and small states. The nodes with up to 47 heads are ingest members too, so their saturated event loops stopped commits, which made more input absent.
+
+| Finding | Change |
+|---|---|
+| A label took a pass over all streams for each change of the absent input: 18% of the stalls of the event loop | One pass over the sites |
+| Every tick examined the coverage of every waiting lane, for all heads in one task | Waiting lanes at most every 100 ms, and one computation per head |
+| A node that ran out of memory had 206 lanes for 47 heads, with about 115 MB of state. That fits the quota of 7/16, but not the old generation beside the input buffer. | Trailing lanes get 1/16 of the heap |
+| By reading: every step that outlasted 50 ms on a starved node got a further thread | The slice grows with the number of running steps |
+| By reading: lanes far behind fetched on the connection of the live rows | Beyond 5 s they read backlog |
+
+The changes were not measured one by one. A storm on a busy shared machine, with all but the quota of trailing lanes, still did not recover.

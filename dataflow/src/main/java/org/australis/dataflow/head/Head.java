@@ -218,12 +218,17 @@ final class Head implements StageRun, LaneMemory.Holder {
     }
 
     @Override
+    public long getTrailingBytes() {
+        return states.estimateTrailingBytes();
+    }
+
+    @Override
+    public void discardTrailingLane() {
+        lanes.discardLane(lanes.getLanes().get(1));
+    }
+
+    @Override
     public void discardTentativeState() {
-        if (lanes.getLanes().size() > 2) {
-            // The foremost lane, which keeps the output fresh, goes last.
-            lanes.discardLane(lanes.getLanes().get(1));
-            return;
-        }
         LOG.warn(
                 "Discarding {} bytes of tentative state of {}: the node lacks memory",
                 getTentativeBytes(),

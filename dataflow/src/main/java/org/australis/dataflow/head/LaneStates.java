@@ -55,6 +55,17 @@ final class LaneStates implements LaneSet.Listener {
                 - getStableState().getExclusiveBytes();
     }
 
+    /** A lane that has just started from empty state counts with the size of the foremost one. */
+    long estimateTrailingBytes() {
+        long minBytes = getState(lanes.getForemostLane()).getStateBytes();
+        long byteCount = 0;
+        for (int index = 1; index < lanes.getLanes().size() - 1; index++) {
+            byteCount +=
+                    Math.max(minBytes, getState(lanes.getLanes().get(index)).getStateBytes());
+        }
+        return byteCount;
+    }
+
     long countSnapshotBytes() {
         return lanes.getSnapshots().stream()
                 .mapToLong(lane -> getState(lane).getStateBytes())

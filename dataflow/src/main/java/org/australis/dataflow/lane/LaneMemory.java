@@ -24,6 +24,14 @@ public final class LaneMemory {
 
         long getSnapshotBytes();
 
+        /** Returns the memory that the tentative lanes behind the foremost one have or will soon have. */
+        default long getTrailingBytes() {
+            return 0;
+        }
+
+        /** Frees a part of {@link #getTrailingBytes}. */
+        default void discardTrailingLane() {}
+
         /** Frees {@link #getTentativeBytes}. */
         void discardTentativeState();
 
@@ -34,10 +42,12 @@ public final class LaneMemory {
     private final Set<Holder> holders = new LinkedHashSet<>();
     private final long quotaBytes;
     private final long snapshotQuotaBytes;
+    private final long trailingQuotaBytes;
 
     LaneMemory(long heapBytes) {
         quotaBytes = heapBytes * 7 / 16;
         snapshotQuotaBytes = heapBytes / 16;
+        trailingQuotaBytes = heapBytes / 16;
     }
 
     /** Stops the largest scans while stable state alone exceeds the quota, and then discards the largest tentative states. */
@@ -51,6 +61,9 @@ public final class LaneMemory {
                             + " bytes is the largest of the scans on a node whose scans and fragments hold "
                             + sumBytes(Holder::getStableBytes) + " bytes, which exceeds their memory quota of "
                             + quotaBytes + " bytes"));
+        }
+        while (sumBytes(Holder::getTrailingBytes) > (computeFreeBytes() < 0 ? 0 : trailingQuotaBytes)) {
+            findLargest(Holder::getTrailingBytes).discardTrailingLane();
         }
         while (computeFreeBytes() < 0 && sumBytes(Holder::getTentativeBytes) > 0) {
             findLargest(Holder::getTentativeBytes).discardTentativeState();
@@ -75,9 +88,9 @@ public final class LaneMemory {
                 || byteCount <= findLargest(Holder::getTentativeBytes).getTentativeBytes() / 8;
     }
 
-    /** Trailing lanes leave a quarter of the quota to the foremost ones. */
+    /** A healing gives every query of a node trailing lanes at once. They only improve on earlier output, so they get little memory. */
     public boolean hasCapacityForTrailingLane(long byteCount) {
-        return byteCount <= computeFreeBytes() - quotaBytes / 4;
+        return byteCount <= Math.min(computeFreeBytes(), trailingQuotaBytes - sumBytes(Holder::getTrailingBytes));
     }
 
     /** Snapshots only save time, so they get little memory. */
