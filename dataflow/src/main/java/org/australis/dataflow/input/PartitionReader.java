@@ -131,7 +131,9 @@ final class PartitionReader {
             newestOriginNanos = Math.max(newestOriginNanos, originNanos);
             liveFrontier = Math.max(liveFrontier, span.to());
             listener.onLiveSpan(
-                    span.streams().equals(streams) ? streams : BitSets.intersectSets(span.streams(), streams),
+                    BitSets.isSubset(span.streams(), streams)
+                            ? span.streams()
+                            : BitSets.intersectSets(span.streams(), streams),
                     span.from(),
                     span.to(),
                     originNanos);

@@ -27,7 +27,12 @@ public final class BitSets {
     }
 
     public static boolean isSubset(BitSet subset, BitSet set) {
-        return subset.equals(set) || subtractSet(subset, set).isEmpty();
+        for (int index = subset.nextSetBit(0); index >= 0; index = subset.nextSetBit(set.nextClearBit(index))) {
+            if (!set.get(index)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Unlike {@code clone}, which trims the original's array, it only reads {@code set}. */
