@@ -116,6 +116,8 @@ class CookbookTest {
             for (String table : List.of("hits", "injections", "detections")) {
                 runOnCluster(path, "ingest", table, FILES_BY_TABLE.get(table), "--close");
             }
+            // Open versions alone do not advance a temporal join beyond its closed events.
+            runOnCluster(path, "sql", "-e", "ALTER STREAM 'curator' INTO sources CLOSE");
 
             for (Path recipe : listRecipes()) {
                 String query =
