@@ -20,12 +20,16 @@ def test_alert_state_of_a_release_triggers_no_alert_again(archive: Path, tmp_pat
     assert not all(change["stable"] for change in stored_changes)
 
     cluster = LocalCluster(tmp_path / "cluster")
+    has_stored_boundaries = (cluster.directory / "boundaries").exists()
     cluster.run_command("cluster", "up", "--regions", "3", "--nodes-per-region", "1", "--wan", "off")
     try:
         # An ingest of standard input also sends the rows in the spool.
         command = cluster.build_command("ingest", "detections", "--stream", "1", "--from=boundary", "--close")
         subprocess.run(command, input=(tmp_path / "remaining/1.csv").read_bytes(), check=True)
         cluster.run_command("ingest", "detections", tmp_path / "remaining/2.csv", "--close")
+        if not has_stored_boundaries:
+            # The nodes have no boot memory, so an ingest without a spool or a stored boundary leaves a hole.
+            cluster.run_command("sql", "-e", "ALTER STREAM '2' INTO detections ABANDON HOLES")
         with australis.connect(
             cluster.directory, token=(cluster.directory / "admin.token").read_text().strip()
         ) as client:
