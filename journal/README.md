@@ -52,6 +52,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [ingest-log-layout](ingest-log-layout.md) | Layout of the ingest log |
 | [ingest-model](ingest-model.md) | Model checking the ingest protocol |
 | [ingest-overload](ingest-overload.md) | Ingest changes nothing while every member is slow |
+| [input-protocol](input-protocol.md) | Rows travel to the query |
 | [interval-join](interval-join.md) | Interval join |
 | [kafka](kafka.md) | Kafka |
 | [lanes-under-overload](lanes-under-overload.md) | A head's lanes under overload |
@@ -95,11 +96,13 @@ One file per design decision: the problem, the options, the measurements and wha
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
 | [replica-states](replica-states.md) | The states of a stage replica, and the interface to its runtime |
 | [request-memory](request-memory.md) | The memory of requests |
+| [restore-check](restore-check.md) | An independent check of the restore |
 | [restored-copies](restored-copies.md) | A restored copy needs proof |
 | [result-time](result-time.md) | Result times and derived time columns |
 | [review-of-checks](review-of-checks.md) | Review of changed tests and checks |
 | [revision](revision.md) | Late input during an outage |
 | [rollback](rollback.md) | Rollback: checkpoint/redo or undo/redo |
+| [runtime-remaining-steps](runtime-remaining-steps.md) | What remains of the runtime's replacement |
 | [runtime-replacement](runtime-replacement.md) | Replacing the runtime in steps |
 | [scan-replicas](scan-replicas.md) | One execution of a scan, or two; no log of its output |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |

@@ -166,3 +166,12 @@ Every planted edit still matches its file once. That they are caught is their au
 | `QueryStatusTest`, `ResumedSiteLabelTest`, `StalledDiskTest`, `DamagedTailTest`, an eviction in `FailureAfterRestartTest` | Other queries or slower steps restore the trigger. N445 with a partitioned `TUMBLE` is reported as a safety violation, and is not pinned. |
 | `BufferMemoryTest` | The limit and the input both shrink by a third. |
 | The other tests | New options, signatures and cases. |
+
+## Later changes
+
+| Change | Check by a model that did not write it |
+|---|---|
+| b295db9d pins K33, N460 and N831, and restricts expected failures to one severity | Stricter. |
+| `CookbookTest` closes the stream of versions | The same records are required. It follows from N808's rule, which has an upgrade step. |
+| 2de62a48 marks two overload cases as N460, and unmarks four that pass | **Weaker.** Both marked cases passed at 8c515bd9. Seed 3 with a burst has left the test that requires every budget. The four unmarked cases show no fix. |
+| `test_released_data.py` abandons the hole of a stream without stored boundaries | Not checked. It repeats the reviewed change of `ReleasedDataTest`. |

@@ -1,0 +1,24 @@
+# N833: heads do not recover from a storm on real processes
+
+Status: open. It is a regression from 8c515bd9.
+
+**Found** by `bench skywatch --scenario storm --nodes-per-region 3 --fault-duration 30s`, at the full load with 256 MiB per node. Each row is three runs on an idle
+32-core machine, alternating with 8c515bd9.
+
+| Commit | Warm-up | Healthy cores | Healthy WAN, MB/s | After healing |
+|---|---|---|---|---|
+| 8c515bd9 | 20 s | 8.1 to 9.3 | 63 to 67 | Gate passed; 506 to 694 late rows, the worst after 15 to 19 s; corrected in 16 to 20 s |
+| The first heads | 20 s | about 10 | 78 to 83 | Gate failed; about 360 of 420 subscriptions not stable after 50 s; 3 and 4 nodes out of heap in two runs |
+| cc96ea37, with cheaper labels and planning | 8 s | | | 360 to 372 not stable when the runs were ended, 30 to 45 s after healing; one node out of heap in one run |
+
+**Cause.** At cc96ea37, six nodes of each run had 75 to 262 full collections and up to 167 to 211 MB live, where the old generation holds 144 MB. In a local run, the nodes with
+the heads of `beam_health`, `sky_hotspot` and `brightest` were the six that stalled most. They are ingest members too, so their regions stop committing, and more input is absent.
+[Heads](../heads.md#on-real-processes) lists what has been changed.
+
+**Wrong guess.** `StormTest` passed, and was taken as evidence. The simulation charges no CPU for planning and labels, has no heap, and has few streams.
+
+**Leads.** Lower `HeadGroups.MAX_HEADS_PER_NODE`, and keep large groups off ingest members. The quotas of `LaneMemory` and the input buffer together exceed the old generation.
+Heads with equal streams could share deadlines and coverage. Both chains replay, and replays that drift apart each fetch the whole span. The sync before delivery has not been
+measured at this size.
+
+**Test.** None. The overload simulation would have to charge for planning, labels and heap.
