@@ -11,6 +11,17 @@ Status: open. It is a regression from 8c515bd9.
 | The first heads | 20 s | about 10 | 78 to 83 | Gate failed; about 360 of 420 subscriptions not stable after 50 s; 3 and 4 nodes out of heap in two runs |
 | cc96ea37, with cheaper labels and planning | 8 s | | | 360 to 372 not stable when the runs were ended, 30 to 45 s after healing; one node out of heap in one run |
 
+2de62a48 adds a quota for trailing lanes. With a warm-up of 8 s, and a load that ends 45 s after healing:
+
+| Seed, heap | 8c515bd9: late rows, worst, correction | 2de62a48 | Full collections, old and new |
+|---|---|---|---|
+| 9221, 256 MiB | 1,009; 21.5 s; 22.4 s | Gate failed; 70,290 late and 171,170 missing rows; 322 subscriptions not stable; two nodes out of heap | 158; 2,225 |
+| 9223, 256 MiB | 2,581; 17.2 s; 18.2 s | Gate failed; 78,326 late and 141,263 missing; 360 not stable | 131; 2,297 |
+| 9222, 1 GiB | 360; 14.1 s; 15.2 s | Gate passed; 40,919 late; 17.8 s; 65 s, and only after the load had ended | 0; 46 |
+
+No join or session query had a late row in these three runs. The late ones are `beam_health`, `sky_hotspot`, `brightest`, `transient_alert` and at most 20 rows of `site_cluster`.
+So a larger heap ends the collapse but not the lateness. With 256 MiB, `AbsenceLabeler.createLabel` is still the most frequent frame of a stalled event loop.
+
 **Cause.** At cc96ea37, six nodes of each run had 75 to 262 full collections and up to 167 to 211 MB live, where the old generation holds 144 MB. In a local run, the nodes with
 the heads of `beam_health`, `sky_hotspot` and `brightest` were the six that stalled most. They are ingest members too, so their regions stop committing, and more input is absent.
 [Heads](../heads.md#on-real-processes) lists what has been changed.
