@@ -1,12 +1,12 @@
 package org.australis.dataflow;
 
 import org.australis.dataflow.deployment.DeployedQuery;
-import org.australis.dataflow.lane.FragmentProgram;
-import org.australis.dataflow.lane.StepResources;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.stage.StageRuntime;
+import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.StepResources;
 import org.australis.transport.Endpoint;
 
 /** Computes a replica from the feeds of its scans and producing stages. */

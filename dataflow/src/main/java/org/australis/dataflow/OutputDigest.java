@@ -3,7 +3,7 @@ package org.australis.dataflow;
 import java.util.ArrayDeque;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.lane.Bucket;
+import org.australis.dataflow.step.Bucket;
 import org.jspecify.annotations.Nullable;
 
 /**

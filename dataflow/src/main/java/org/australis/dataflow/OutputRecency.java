@@ -3,7 +3,7 @@ package org.australis.dataflow;
 import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
-import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.dataflow.step.FragmentProgram;
 import org.australis.protocol.feed.MissingInput;
 
 /** Decides whether a replica without a tentative lane may report its output as stable, which needs evidence that it is current. */

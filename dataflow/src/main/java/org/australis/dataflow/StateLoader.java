@@ -2,8 +2,8 @@ package org.australis.dataflow;
 
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.DeployedQuery;
-import org.australis.dataflow.lane.FragmentProgram;
 import org.australis.dataflow.stage.RestoredState;
+import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;

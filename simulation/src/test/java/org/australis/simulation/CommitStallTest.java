@@ -6,7 +6,7 @@ import static org.australis.simulation.Scenarios.THREE_REGIONS;
 
 import java.util.List;
 import org.australis.client.subscriber.QueryEvent;
-import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.step.WorkMeter;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -31,7 +31,7 @@ import org.australis.core.io.Capacities;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedId;
-import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
-import org.australis.dataflow.lane.LaneMemory;
+import org.australis.dataflow.step.LaneMemory;
 
 /**
  * Keeps the replays of a node from exhausting its memory together. They normally advance side by side, and so would all reach their

@@ -2,7 +2,7 @@ package org.australis.dataflow.head;
 
 import org.australis.core.io.Environment;
 import org.australis.dataflow.input.InputProvider;
-import org.australis.dataflow.lane.StepResources;
+import org.australis.dataflow.step.StepResources;
 
 /** What the heads of one node share. */
 record HeadContext(

@@ -7,9 +7,9 @@ import java.util.TreeMap;
 import org.australis.core.io.Environment;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.InputProvider;
-import org.australis.dataflow.lane.StepResources;
-import org.australis.dataflow.scan.ScanErrors;
 import org.australis.dataflow.stage.StageRuntime;
+import org.australis.dataflow.step.ScanErrors;
+import org.australis.dataflow.step.StepResources;
 
 /** Creates the heads of one node, and drives them all by one tick. */
 public final class HeadHost {

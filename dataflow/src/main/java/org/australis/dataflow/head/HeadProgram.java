@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.dataflow.step.FragmentProgram;
 
 /**
  * A stage and the scan of each of its ports. All pipelines of one instance share mutable state, so they must not run concurrently.

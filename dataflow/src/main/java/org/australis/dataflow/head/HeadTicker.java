@@ -6,7 +6,7 @@ import java.util.Set;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
-import org.australis.dataflow.lane.WakeupTimer;
+import org.australis.dataflow.step.WakeupTimer;
 
 /**
  * The one timer that drives all heads of a node. Input that arrives between two ticks costs each head one update, however many

@@ -9,7 +9,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
 import org.jspecify.annotations.Nullable;

@@ -3,9 +3,9 @@ package org.australis.dataflow.head;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.lane.Bucket;
-import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.step.Bucket;
+import org.australis.dataflow.step.EncodedBucket;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,9 +12,9 @@ import org.australis.core.io.Clock;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.lane.StepCostEstimator;
-import org.australis.dataflow.lane.StepResources;
-import org.australis.dataflow.lane.WorkerSlots;
+import org.australis.dataflow.step.StepCostEstimator;
+import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WorkerSlots;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,7 +5,7 @@ import org.australis.core.io.Environment;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
-import org.australis.dataflow.lane.CatchUpMonitor;
+import org.australis.dataflow.step.CatchUpMonitor;
 
 /** Decides when the steps of a head's lanes run, how long they are, and in which order. It affects no row of the output. */
 final class StepPolicy {

@@ -5,8 +5,8 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Segment;
-import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.step.EncodedBucket;
 import org.australis.protocol.feed.MissingInputs;
 
 /**

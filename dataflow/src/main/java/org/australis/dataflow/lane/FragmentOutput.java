@@ -1,7 +1,9 @@
 package org.australis.dataflow.lane;
 
 import org.australis.core.time.Span;
+import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.step.EncodedBucket;
 
 /** Receives the results of a {@link Fragment} on the event loop. */
 public interface FragmentOutput {

@@ -2,6 +2,7 @@ package org.australis.dataflow.lane;
 
 import java.util.ArrayDeque;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.step.LaneMemory;
 
 /** Recent forks of the tentative lane, so that a revision of live input need not read a long lookback again. */
 final class LaneSnapshots {

@@ -9,6 +9,8 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.LatenessDetector;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.lane.Fragment.Backlog;
+import org.australis.dataflow.step.CatchUpMonitor;
+import org.australis.dataflow.step.FragmentProgram;
 import org.jspecify.annotations.Nullable;
 
 /**

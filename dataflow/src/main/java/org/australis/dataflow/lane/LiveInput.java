@@ -3,6 +3,7 @@ package org.australis.dataflow.lane;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.step.FragmentProgram;
 
 /** Tells a fragment's live input from its backlog, and so decides where a tentative lane begins. */
 final class LiveInput {
@@ -59,7 +60,10 @@ final class LiveInput {
                 originNanos == OriginTimeline.NO_ORIGIN ? INITIAL_HISTORY_NANOS : clock.monotonicNanos() - originNanos;
         return Math.max(
                 findMinTentativeStart(stableFrontier),
-                program.extendBackward(liveStart, Math.max(0, INITIAL_HISTORY_NANOS - knownNanos), union.getInput()));
+                program.extendBackward(
+                        liveStart,
+                        Math.max(0, INITIAL_HISTORY_NANOS - knownNanos),
+                        union.getInput().getRetainedFrom()));
     }
 
     private long findLiveStart() {

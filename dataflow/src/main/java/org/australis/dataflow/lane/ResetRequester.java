@@ -4,6 +4,7 @@ import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.step.FragmentProgram;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 

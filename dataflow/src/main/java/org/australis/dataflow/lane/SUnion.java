@@ -11,6 +11,7 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.step.WakeupTimer;
 import org.jspecify.annotations.Nullable;
 
 /**

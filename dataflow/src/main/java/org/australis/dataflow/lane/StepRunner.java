@@ -2,10 +2,16 @@ package org.australis.dataflow.lane;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
+import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.step.EncodedBucket;
+import org.australis.dataflow.step.StepCostEstimator;
+import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WorkerSlots;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * that is expected to be short runs on the event loop, since waking a worker would cost more. Any other runs on a worker.
  * See journal/worker-steps.md.
  */
-final class StepRunner {
+public final class StepRunner {
     /** Receives the outcome of a step on the event loop. */
     interface Listener {
         /** The lane has advanced. {@code output} is null during its warm-up. */
@@ -183,5 +189,22 @@ final class StepRunner {
         } catch (RuntimeException exception) {
             run.listener.onFailure(exception);
         }
+    }
+
+    /** Computes a step that no runner runs, and returns the segment of each output, or none during a warm-up. */
+    public static CompletableFuture<List<Segment>> computeInBackground(
+            StepResources resources, Environment environment, Lane.Step step) {
+        long startNanos = environment.clock().monotonicNanos();
+        return environment
+                .scheduler()
+                .offloadInBackground(() -> computeSegments(step, false))
+                .thenCompose(segments -> step.needsLargeOutput()
+                        ? resources.largeOutputSlots().runInSlot(startNanos, () -> computeSegments(step, true))
+                        : CompletableFuture.completedFuture(segments));
+    }
+
+    private static List<Segment> computeSegments(Lane.Step step, boolean allowsLargeOutput) {
+        EncodedBucket bucket = step.computeOutput(allowsLargeOutput);
+        return bucket == null ? List.of() : bucket.segments();
     }
 }

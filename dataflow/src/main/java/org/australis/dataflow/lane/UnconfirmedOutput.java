@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.step.Bucket;
+import org.australis.dataflow.step.EncodedBucket;
+import org.australis.dataflow.step.FragmentProgram;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,7 @@
 package org.australis.dataflow.lane;
 
+import org.australis.dataflow.step.WorkMeter;
+
 /** What a fragment can do next. */
 enum Work {
     STABLE(WorkMeter.Purpose.STABLE),

@@ -2,6 +2,8 @@ package org.australis.dataflow.lane;
 
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WorkerSlots;
 import org.jspecify.annotations.Nullable;
 
 /** Gets one fragment its turns on the event loop: at most one pending in the foreground, and one in the background. */

@@ -13,7 +13,7 @@ import org.australis.core.io.Capacities;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.lane.ReplayGate;
+import org.australis.dataflow.step.ReplayGate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -18,12 +18,12 @@ import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
-import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.lane.Fragment;
 import org.australis.dataflow.lane.FragmentOutput;
-import org.australis.dataflow.lane.FragmentProgram;
 import org.australis.dataflow.lane.Lane;
-import org.australis.dataflow.lane.StepResources;
+import org.australis.dataflow.step.EncodedBucket;
+import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.StepResources;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.LocalPartitions;
 import org.australis.protocol.feed.MissingInput;
@@ -93,7 +93,9 @@ final class RunningScan implements FeedProvider, FragmentOutput {
                 .mapToLong(InputProgress::getStableFrontier)
                 .reduce(input.getStableLimit(), Math::min);
         long outputFrom = program.extendBackward(
-                Math.max(program.start(), Math.min(consumerFrontier, stableFrontier)), CONSUMER_SKEW_NANOS, input);
+                Math.max(program.start(), Math.min(consumerFrontier, stableFrontier)),
+                CONSUMER_SKEW_NANOS,
+                input.getRetainedFrom());
         for (int output = 0; output < query.countFeeds(step); output++) {
             broadcasters.add(new LiveBroadcaster(endpoint, outputFrom));
         }

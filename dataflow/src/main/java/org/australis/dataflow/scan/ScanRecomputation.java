@@ -12,10 +12,11 @@ import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.lane.FragmentInput;
-import org.australis.dataflow.lane.FragmentProgram;
 import org.australis.dataflow.lane.Lane;
-import org.australis.dataflow.lane.StepResources;
-import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.lane.StepRunner;
+import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WorkMeter;
 import org.australis.transport.session.Session;
 
 /** Answers one fetch from a scan by running its operators over the ingest log again. */
@@ -135,7 +136,7 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         Lane.Step step = lane.prepareStep(input, stepLimit, stableFrontier);
         resources.meter().recordStep(step.describeWork(true, WorkMeter.Purpose.RECOMPUTATION));
         Futures.addCallbacks(
-                resources.computeInBackground(environment, step),
+                StepRunner.computeInBackground(resources, environment, step),
                 segments -> {
                     long previousErrorCount = lane.getErrorCount();
                     step.advanceLane();

@@ -1,6 +1,6 @@
 package org.australis.dataflow.stage;
 
-import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.Pipeline;
 import org.jspecify.annotations.Nullable;
 

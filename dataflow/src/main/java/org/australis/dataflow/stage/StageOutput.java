@@ -7,7 +7,7 @@ import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
-import org.australis.dataflow.lane.EncodedBucket;
+import org.australis.dataflow.step.EncodedBucket;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package org.australis.dataflow.stage;
 
-import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.dataflow.step.FragmentProgram;
 
 /** Computes one replica of a stage, in at most one {@link StageRun} at a time. All calls are on the event loop. */
 public interface StageRuntime {

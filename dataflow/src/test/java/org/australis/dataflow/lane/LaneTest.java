@@ -18,6 +18,10 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.InputProgress;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.step.Bucket;
+import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WorkerSlots;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
@@ -96,10 +100,10 @@ class LaneTest {
         List<WorkerSlots.Slot> heldSlots = new ArrayList<>();
         resources.largeOutputSlots().acquire(0, heldSlots::add);
 
-        CompletableFuture<List<Segment>> largeOutput = resources.computeInBackground(
-                environment, lane.prepareStep(new TickInput(false), 5000 * SECOND, 5000 * SECOND));
-        CompletableFuture<List<Segment>> smallOutput = resources.computeInBackground(
-                environment, createLane().prepareStep(new TickInput(false), SECOND, SECOND));
+        CompletableFuture<List<Segment>> largeOutput = StepRunner.computeInBackground(
+                resources, environment, lane.prepareStep(new TickInput(false), 5000 * SECOND, 5000 * SECOND));
+        CompletableFuture<List<Segment>> smallOutput = StepRunner.computeInBackground(
+                resources, environment, createLane().prepareStep(new TickInput(false), SECOND, SECOND));
         world.runFor(SECOND);
 
         assertThat(smallOutput).isCompleted();

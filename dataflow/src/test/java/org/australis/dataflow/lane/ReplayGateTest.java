@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.step.ReplayGate;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 

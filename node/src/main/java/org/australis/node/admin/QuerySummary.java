@@ -3,7 +3,7 @@ package org.australis.node.admin;
 import java.util.Comparator;
 import java.util.List;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.dataflow.scan.ScanErrors;
+import org.australis.dataflow.step.ScanErrors;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;

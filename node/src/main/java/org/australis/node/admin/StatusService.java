@@ -23,7 +23,7 @@ import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.scan.ScanErrors;
+import org.australis.dataflow.step.ScanErrors;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.StreamAdministration;
 import org.australis.ingest.store.DiskSpace;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.step.WorkMeter;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Row;
 import org.australis.testkit.SimulatedWorld;

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.step.WorkMeter;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.SourceHistory;

@@ -7,8 +7,8 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.Map;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.lane.WorkMeter;
-import org.australis.dataflow.lane.WorkMeter.Purpose;
+import org.australis.dataflow.step.WorkMeter;
+import org.australis.dataflow.step.WorkMeter.Purpose;
 import org.australis.simulation.workload.InputData;
 import org.junit.jupiter.api.Test;
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.australis.core.time.Span;
-import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.step.WorkMeter;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 

@@ -1,4 +1,4 @@
-package org.australis.dataflow.lane;
+package org.australis.dataflow.step;
 
 /** Predicts the duration of a step from the recent ones. A join's can grow with the square of its input. */
 public final class StepCostEstimator {

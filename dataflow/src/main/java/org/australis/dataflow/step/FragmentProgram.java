@@ -1,4 +1,4 @@
-package org.australis.dataflow.lane;
+package org.australis.dataflow.step;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -68,10 +68,9 @@ public record FragmentProgram(
     }
 
     /** Returns a time up to {@code duration} before {@code outputFrom} whose output the retained input suffices for. */
-    public long extendBackward(long outputFrom, long duration, FragmentInput input) {
-        long earliest = input.getRetainedFrom() == Timestamps.BEGINNING
-                ? start
-                : Math.max(start, Timestamps.add(input.getRetainedFrom(), lookback));
+    public long extendBackward(long outputFrom, long duration, long retainedFrom) {
+        long earliest =
+                retainedFrom == Timestamps.BEGINNING ? start : Math.max(start, Timestamps.add(retainedFrom, lookback));
         return Math.min(outputFrom, Math.max(earliest, Timestamps.subtract(outputFrom, duration)));
     }
 

@@ -1,11 +1,7 @@
-package org.australis.dataflow.lane;
+package org.australis.dataflow.step;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Capacities;
-import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
-import org.australis.dataflow.feed.Segment;
 
 /** What the fragments of one node share to run their steps. */
 public record StepResources(
@@ -28,27 +24,7 @@ public record StepResources(
                 new LaneMemory(capacities.heapBytes()));
     }
 
-    /**
-     * Computes a step that no {@link StepRunner} runs. If it makes large copies, it waits for one of {@link #largeOutputSlots}.
-     *
-     * @return the segment of each output, or none during a warm-up
-     */
-    public CompletableFuture<List<Segment>> computeInBackground(Environment environment, Lane.Step step) {
-        long startNanos = environment.clock().monotonicNanos();
-        return environment
-                .scheduler()
-                .offloadInBackground(() -> computeSegments(step, false))
-                .thenCompose(segments -> step.needsLargeOutput()
-                        ? largeOutputSlots.runInSlot(startNanos, () -> computeSegments(step, true))
-                        : CompletableFuture.completedFuture(segments));
-    }
-
     private static int countSlots(Scheduler scheduler, Capacities capacities) {
         return (int) Math.max(2, Math.min(scheduler.getCoreCount(), capacities.heapBytes() / HEAP_BYTES_PER_SLOT));
-    }
-
-    private static List<Segment> computeSegments(Lane.Step step, boolean allowsLargeOutput) {
-        EncodedBucket bucket = step.computeOutput(allowsLargeOutput);
-        return bucket == null ? List.of() : bucket.segments();
     }
 }

@@ -1,4 +1,4 @@
-package org.australis.dataflow.lane;
+package org.australis.dataflow.step;
 
 import java.util.List;
 import java.util.function.Consumer;

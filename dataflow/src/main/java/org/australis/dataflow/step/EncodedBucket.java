@@ -1,4 +1,4 @@
-package org.australis.dataflow.lane;
+package org.australis.dataflow.step;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +19,7 @@ public record EncodedBucket(Bucket bucket, List<Segment> segments, long[] digest
         return encode(bucket, Lineage.COMPLETE, program);
     }
 
-    static EncodedBucket encode(Bucket bucket, Lineage lineage, FragmentProgram program) {
+    public static EncodedBucket encode(Bucket bucket, Lineage lineage, FragmentProgram program) {
         List<Batch> partitions = RowHash.partition(bucket.rows(), program.outputKeys(), program.outputCount());
         List<Segment> segments = new ArrayList<>(partitions.size());
         long[] digests = new long[bucket.isStable() || !bucket.isComplete() ? 0 : partitions.size()];

@@ -1,4 +1,4 @@
-package org.australis.dataflow.lane;
+package org.australis.dataflow.step;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class ReplayGate {
     private final List<Runnable> waiters = new ArrayList<>();
     private int lateUpdateCount;
 
-    ReplayGate(Scheduler scheduler) {
+    public ReplayGate(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 

@@ -1,4 +1,4 @@
-package org.australis.dataflow.lane;
+package org.australis.dataflow.step;
 
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
@@ -30,7 +30,7 @@ public final class WakeupTimer {
         });
     }
 
-    void cancel() {
+    public void cancel() {
         if (timer != null) {
             timer.cancel();
         }

@@ -1,4 +1,4 @@
-package org.australis.dataflow.scan;
+package org.australis.dataflow.step;
 
 import java.util.List;
 import java.util.stream.Collectors;

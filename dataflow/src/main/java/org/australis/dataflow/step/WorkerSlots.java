@@ -1,4 +1,4 @@
-package org.australis.dataflow.lane;
+package org.australis.dataflow.step;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -86,7 +86,7 @@ public final class WorkerSlots {
     }
 
     /** Runs {@code work} on a worker once it has {@link #acquire acquired} a slot. */
-    <T> CompletableFuture<T> runInSlot(long order, Supplier<T> work) {
+    public <T> CompletableFuture<T> runInSlot(long order, Supplier<T> work) {
         CompletableFuture<Slot> grant = new CompletableFuture<>();
         acquire(order, grant::complete);
         return grant.thenCompose(slot -> slot.runOnWorker(work));
