@@ -2,6 +2,7 @@ package org.australis.dataflow;
 
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;

@@ -9,6 +9,7 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.io.Futures;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.RpcMethod;
 import org.australis.transport.Endpoint;

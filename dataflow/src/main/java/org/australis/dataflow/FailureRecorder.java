@@ -9,6 +9,7 @@ import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.core.io.Futures;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

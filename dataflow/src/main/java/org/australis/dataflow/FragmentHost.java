@@ -26,6 +26,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FeedProvider;
 import org.australis.dataflow.deployment.FragmentFailures;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.head.HeadHost;
 import org.australis.dataflow.input.InputService;

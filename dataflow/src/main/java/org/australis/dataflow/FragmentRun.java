@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.LineageReset;

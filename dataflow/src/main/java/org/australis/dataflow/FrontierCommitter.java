@@ -8,6 +8,7 @@ import java.util.Set;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
+import org.australis.dataflow.deployment.FragmentId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

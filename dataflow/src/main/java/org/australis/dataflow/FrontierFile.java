@@ -15,6 +15,7 @@ import org.australis.core.storage.RestoreMarkers;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.deployment.FragmentFailures;
+import org.australis.dataflow.deployment.FragmentId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

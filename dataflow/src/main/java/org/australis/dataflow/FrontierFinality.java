@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.jspecify.annotations.Nullable;
 
 /**

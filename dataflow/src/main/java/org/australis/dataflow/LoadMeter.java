@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.australis.catalog.placement.MeasuredLoad;
 import org.australis.core.io.Clock;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.scan.ScanHost;
 import org.australis.protocol.feed.MissingInputs;
 

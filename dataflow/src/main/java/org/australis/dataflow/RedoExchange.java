@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.protocol.RpcMethod;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.FragmentId;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,6 +15,7 @@ import org.australis.dataflow.ReplicaState.Running;
 import org.australis.dataflow.ReplicaState.Stopped;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentFailures;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.stage.StableState;

@@ -7,6 +7,7 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.OriginTimeline;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.TransferTimeout;
 import org.australis.dataflow.feed.Feed;
 import org.australis.transport.Endpoint;

@@ -13,6 +13,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.FragmentFailures;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.Feed;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -6,6 +6,7 @@ import org.australis.core.io.Scheduler;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.BacklogSender;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;

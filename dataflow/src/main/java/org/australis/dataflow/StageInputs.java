@@ -18,6 +18,7 @@ import org.australis.core.time.InputProgress;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.exchange.OpenWindows;
 import org.australis.dataflow.feed.Lineage;

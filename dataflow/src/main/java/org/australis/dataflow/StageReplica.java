@@ -7,6 +7,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FeedProvider;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.BacklogSender;
 import org.australis.dataflow.exchange.FeedCursor;
 import org.australis.dataflow.exchange.LiveBroadcaster;

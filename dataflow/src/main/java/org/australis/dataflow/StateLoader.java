@@ -2,6 +2,7 @@ package org.australis.dataflow;
 
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.plan.QueryPlan;

@@ -3,6 +3,7 @@ package org.australis.dataflow;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.StopReason;
 import org.jspecify.annotations.Nullable;
 

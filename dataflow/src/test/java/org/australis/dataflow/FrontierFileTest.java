@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Environment;
 import org.australis.core.storage.RestoreMarkers;
 import org.australis.dataflow.FrontierFile.Content;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;

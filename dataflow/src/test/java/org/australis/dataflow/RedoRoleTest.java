@@ -5,6 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import org.australis.dataflow.RedoRole.Phase;
 import org.australis.dataflow.RedoRole.Report;
+import org.australis.dataflow.deployment.FragmentId;
 import org.junit.jupiter.api.Test;
 
 class RedoRoleTest {

@@ -1,6 +1,7 @@
 package org.australis.dataflow.exchange;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -228,6 +229,24 @@ public final class FeedReceiver {
      */
     public @Nullable List<MissingInput> findStallCause(long maxDelayNanos, MissingInput producer) {
         return stallDetector.findCause(endpoint.monotonicNanos(), maxDelayNanos, selector.getUpstreams(), producer);
+    }
+
+    /** Returns an empty list if a replica gets input, or else what the replicas are stalled on. Returns null while one is connecting. */
+    public @Nullable List<MissingInput> findReportedStall(Supplier<MissingInput> absenceSupplier) {
+        List<MissingInput> reports = new ArrayList<>();
+        for (Upstream upstream : selector.getUpstreams()) {
+            if (upstream.isProducing(HEDGE_SILENCE_NANOS)
+                    && upstream.getStalledOn().isEmpty()) {
+                return List.of();
+            }
+            if (upstream.isResponsive(HEDGE_SILENCE_NANOS)) {
+                reports.addAll(upstream.getStalledOn());
+            }
+        }
+        if (selector.getUpstreams().stream().anyMatch(Upstream::isConnecting)) {
+            return null;
+        }
+        return reports.isEmpty() ? List.of(absenceSupplier.get()) : reports;
     }
 
     /** Returns whether the producer has input, but none that is newer than {@code maxAgeNanos} has arrived. */
