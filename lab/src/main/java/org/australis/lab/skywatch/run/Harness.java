@@ -80,7 +80,7 @@ final class Harness implements AutoCloseable {
                         SkyWatchWorkload.DETECTIONS_TABLE, SkyWatchWorkload.NOTICES_TABLE)
                 .collect(Collectors.toMap(Function.identity(), client::describeTable));
         if (part.isFirst()) {
-            regionIndexes.forEach(regionIndex -> load.connectRegion(directory, regionIndex, tables));
+            load.connectRegions(directory, regionIndexes, tables);
         }
         for (int regionIndex : regionIndexes) {
             subscribers.subscribeRegion(

@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.australis.client.AustralisClient;
@@ -62,11 +64,22 @@ final class LoadGenerator implements AutoCloseable {
         this.clock = clock;
     }
 
-    /** Opens the sources of a region. The streams must exist. */
-    void connectRegion(ClusterDirectory directory, int regionIndex, Map<String, TableDescription> tables) {
-        AustralisClient client =
-                AustralisClient.connect(directory, LocalClusterOptions.formatRegionName(regionIndex), CLIENT_NAME);
-        clients.add(client);
+    /** Opens the sources of the regions, whose streams must exist. Each takes several round trips, so the regions run concurrently. */
+    void connectRegions(ClusterDirectory directory, List<Integer> regionIndexes, Map<String, TableDescription> tables) {
+        for (int regionIndex : regionIndexes) {
+            clients.add(
+                    AustralisClient.connect(directory, LocalClusterOptions.formatRegionName(regionIndex), CLIENT_NAME));
+        }
+        IntStream.range(0, regionIndexes.size())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        regionIndexes.size(),
+                        index -> openSources(clients.get(index), regionIndexes.get(index), tables)))
+                .forEachOrdered(sourcesByRegion::add);
+    }
+
+    private static List<SiteSource> openSources(
+            AustralisClient client, int regionIndex, Map<String, TableDescription> tables) {
         List<SiteSource> sources = new ArrayList<>();
         for (int site : SkyWatchWorkload.listSites(regionIndex)) {
             TableDescription table = Objects.requireNonNull(tables.get(SkyWatchWorkload.DETECTIONS_TABLE));
@@ -76,7 +89,7 @@ final class LoadGenerator implements AutoCloseable {
             TableDescription table = Objects.requireNonNull(tables.get(SkyWatchWorkload.NOTICES_TABLE));
             sources.add(openSource(client, table, -1, List.of(SkyWatchWorkload.NOTICE_STREAM)));
         }
-        sourcesByRegion.add(sources);
+        return sources;
     }
 
     private static SiteSource openSource(
