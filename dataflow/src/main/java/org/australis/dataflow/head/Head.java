@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.ScanReader;
 import org.australis.dataflow.stage.RestoredState;
@@ -15,7 +16,6 @@ import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.dataflow.step.LaneMemory;
 import org.australis.engine.plan.OutputGrid;
-import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -53,15 +53,16 @@ final class Head implements StageRun, LaneMemory.Holder {
         this.output = output;
         identity = stage.identity();
         restoredFrontier = state.getOutputFrontier() > stage.start() ? state.getOutputFrontier() : Timestamps.BEGINNING;
-        HeadProgram program = state instanceof LaneState previous ? previous.getProgram() : compileScans(query, stage);
+        HeadProgram program = state instanceof LaneState previous
+                ? previous.getProgram()
+                : HeadProgram.compileScans(query, PlanFragment.FIRST, stage);
         union = new SUnion(
                 context.input(),
                 query,
-                query.getStage(0).inputs().stream()
-                        .map(QueryPlan.StageInput::index)
-                        .toList(),
+                program.listScanIndexes(),
                 query.getEntry().stages().getFirst().deadlineNanos(),
-                context.ticker()::requestTick);
+                context.ticker()::requestTick,
+                LaneHooks.NONE);
         driver = new LaneDriver(
                 context, union, program, OutputGrid.find(query.getEntry().plan()), state, output, scanErrors);
         states = driver.getStates();
@@ -133,7 +134,7 @@ final class Head implements StageRun, LaneMemory.Holder {
     public void adoptState(long cursor, Supplier<@Nullable RestoredState> restorer) {
         RestoredState state = restorer.get();
         if (state != null) {
-            states.replaceStableState(compileScans(query, state.getProgram()), state);
+            states.replaceStableState(HeadProgram.compileScans(query, PlanFragment.FIRST, state.getProgram()), state);
             context.ticker().requestTick();
         }
     }
@@ -274,17 +275,5 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     private long getNowNanos() {
         return context.environment().clock().monotonicNanos();
-    }
-
-    private static HeadProgram compileScans(DeployedQuery query, FragmentProgram stage) {
-        QueryPlan plan = query.getEntry().plan();
-        return new HeadProgram(
-                stage,
-                query.getStage(0).inputs().stream()
-                        .map(scan -> query.compile(scan, stage.identity()))
-                        .toList(),
-                query.getStage(0).inputs().stream()
-                        .map(scan -> OutputGrid.findScanGrid(plan, plan.scans().get(scan.index())))
-                        .toList());
     }
 }

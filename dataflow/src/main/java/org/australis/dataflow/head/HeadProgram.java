@@ -1,59 +1,116 @@
 package org.australis.dataflow.head;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.chain.ChainLayout;
+import org.australis.dataflow.chain.PlanFragment;
+import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.engine.plan.OutputGrid;
+import org.australis.engine.plan.QueryPlan;
 
-/**
- * A stage and the scan of each of its ports. All pipelines of one instance share mutable state, so they must not run concurrently.
- * Instances are compared by identity.
- */
+/** The scans that the lanes of a head run, by port, and the stage that they run or omit. Instances are compared by identity. */
 final class HeadProgram {
-    private final FragmentProgram stage;
-    private final List<FragmentProgram> scans;
-    private final List<TimeGrid> scanGrids;
+    /**
+     * One scan.
+     *
+     * @param index its index in the plan
+     * @param grid it emits rows only just before these times
+     * @param stagePort the port at which the stage reads it, or -1 if another stage does
+     * @param lookback how far back its table rows can affect the output, or {@code Timestamps.END}
+     */
+    record Scan(int index, FragmentProgram program, TimeGrid grid, int stagePort, long lookback) {}
 
-    /** Each scan emits rows only just before the times of its grid. */
-    HeadProgram(FragmentProgram stage, List<FragmentProgram> scans, List<TimeGrid> scanGrids) {
-        this.scanGrids = scanGrids;
+    private final FragmentProgram stage;
+    private final int partition;
+    private final List<Scan> scans;
+    private final boolean runsStage;
+
+    private HeadProgram(FragmentProgram stage, int partition, List<Scan> scans, boolean runsStage) {
         this.stage = stage;
+        this.partition = partition;
         this.scans = scans;
+        this.runsStage = runsStage;
+    }
+
+    /** Returns the program of {@code fragment}, whose operators are {@code stage}. It runs only the scans that the stage reads. */
+    static HeadProgram compileScans(DeployedQuery query, PlanFragment fragment, FragmentProgram stage) {
+        QueryPlan plan = query.getEntry().plan();
+        ChainLayout layout = new ChainLayout(plan);
+        List<Scan> scans = new ArrayList<>();
+        for (int index : layout.listHeadScans(fragment.stage())) {
+            QueryPlan.StageInput input = new QueryPlan.StageInput(true, index);
+            scans.add(new Scan(
+                    index,
+                    query.compile(input, stage.identity()),
+                    OutputGrid.findScanGrid(plan, plan.scans().get(index)),
+                    layout.findPort(fragment.stage(), input),
+                    Timestamps.add(stage.lookback(), plan.scans().get(index).lookback())));
+        }
+        return new HeadProgram(stage, fragment.partition(), scans, true);
+    }
+
+    /** Returns a program that runs all scans, and emits their output for the stages of {@code layout}. */
+    HeadProgram omitStage(ChainLayout layout) {
+        return new HeadProgram(
+                stage,
+                partition,
+                scans.stream()
+                        .map(scan -> new Scan(
+                                scan.index(), scan.program(), scan.grid(), -1, layout.computeLookback(scan.index())))
+                        .toList(),
+                false);
     }
 
     FragmentProgram getStage() {
         return stage;
     }
 
-    List<FragmentProgram> getScans() {
+    int getPartition() {
+        return partition;
+    }
+
+    List<Scan> getScans() {
         return scans;
+    }
+
+    List<Integer> listScanIndexes() {
+        return scans.stream().map(Scan::index).toList();
+    }
+
+    boolean runsStage() {
+        return runsStage;
     }
 
     /** Returns an equal program that may run concurrently with this one. */
     HeadProgram recompile() {
-        return new HeadProgram(
-                stage.recompile(),
-                scans.stream().map(FragmentProgram::recompile).toList(),
-                scanGrids);
+        return new HeadProgram(stage, partition, scans, runsStage);
     }
 
     /** Returns how far back the table rows of {@code port} can affect the output, or {@code Timestamps.END}. */
     long getLookback(int port) {
-        return Timestamps.add(stage.lookback(), scans.get(port).lookback());
+        return scans.get(port).lookback();
     }
 
-    /** Returns the time of the first table row that can affect the output of the scan of {@code port} from {@code outputFrom} on. */
+    /**
+     * Returns the time of the first table row that can affect the output of the scan of {@code port} from {@code outputFrom} on, or
+     * {@code Timestamps.END} if that scan does not run.
+     */
     long findScanStart(int port, long outputFrom) {
-        TimeGrid grid = scanGrids.get(port);
-        long firstResultTime = Timestamps.add(grid.roundDown(outputFrom), grid.width() - 1);
-        return scans.get(port)
-                .findWarmUpStart(Math.min(
-                        firstResultTime,
-                        Timestamps.add(outputFrom, scans.get(port).lookback())));
+        Scan scan = scans.get(port);
+        long firstResultTime =
+                Timestamps.add(scan.grid().roundDown(outputFrom), scan.grid().width() - 1);
+        return runsStage && scan.stagePort() < 0
+                ? Timestamps.END
+                : scan.program()
+                        .findWarmUpStart(Math.min(
+                                firstResultTime,
+                                Timestamps.add(outputFrom, scan.program().lookback())));
     }
 
     long getMaxLookback() {
-        return IntStream.range(0, scans.size()).mapToLong(this::getLookback).reduce(stage.lookback(), Math::max);
+        return scans.stream().mapToLong(Scan::lookback).reduce(stage.lookback(), Math::max);
     }
 }

@@ -120,7 +120,9 @@ final class LaneDriver implements StepExecutor.Listener {
             confirmer.advanceClock(now);
             runStateWaiters();
             confirmOutput();
-            policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
+            if (states.getStableState().getProgram().runsStage()) {
+                policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
+            }
             boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {
                 for (Lane lane : lanes.getLanes().reversed()) {
@@ -183,7 +185,9 @@ final class LaneDriver implements StepExecutor.Listener {
                         .recordStep(step.getProvenances(), step.getPlan().from(), step.getEnd());
             }
             EncodedBucket bucket = chunk.output();
-            if (bucket != null) {
+            if (!state.getProgram().runsStage()) {
+                union.getHooks().onScanOutput(state, bucket);
+            } else if (bucket != null) {
                 publishOutput(state, bucket, chunk.errors());
             }
             if (!isClosed && chunk.boundary() == step.getEnd()) {
@@ -277,13 +281,19 @@ final class LaneDriver implements StepExecutor.Listener {
         long limit = Math.min(
                 policy.findStepLimit(lane),
                 isStable(lane) ? findStableStepLimit() : state.getLabeler().getExpiry());
+        limit = union.getHooks().limitStep(lane, Math.min(limit, plan.limit()));
         if (limit <= plan.from()) {
             return;
         }
         StepPlan limitedPlan = plan.limitEnd(limit);
         boolean isBacklog = policy.findPriority(lane).isBacklog();
-        CompletableFuture<StepInput> read =
-                union.getInputs().readRows(limitedPlan, state.getOperators(), isStable(lane), isBacklog);
+        CompletableFuture<StepInput> read = union.getInputs()
+                .readRows(
+                        limitedPlan,
+                        state.getOperators(),
+                        isStable(lane),
+                        isBacklog,
+                        union.getHooks().readProducerRows(limitedPlan));
         LaneStep step = new LaneStep(state, limitedPlan, label, read, isBacklog);
         state.beginStep(step);
         Futures.addCallbacks(

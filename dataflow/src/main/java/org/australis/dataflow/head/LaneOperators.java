@@ -1,15 +1,14 @@
 package org.australis.dataflow.head;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.WireReader;
-import org.australis.core.wire.WireWriter;
-import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.stage.BufferedPipeline;
+import org.australis.dataflow.step.Bucket;
+import org.australis.dataflow.step.EncodedBucket;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
 import org.jspecify.annotations.Nullable;
@@ -20,75 +19,10 @@ import org.jspecify.annotations.Nullable;
  * {@link HeadProgram}.
  */
 final class LaneOperators {
-    /** A pipeline with the input that it has not consumed. */
-    private static final class Node {
-        /** Null until an empty pipeline is needed. */
-        private @Nullable Pipeline pipeline;
-
-        private FragmentProgram program;
-        private long cursor;
-        private List<PortBatch> input = new ArrayList<>();
-
-        Node(FragmentProgram program, @Nullable Pipeline pipeline, long cursor) {
-            this.program = program;
-            this.pipeline = pipeline;
-            this.cursor = cursor;
-        }
-
-        Pipeline getPipeline() {
-            if (pipeline == null) {
-                pipeline = program.factory().create();
-            }
-            return pipeline;
-        }
-
-        long measurePipeline(ToLongFunction<Pipeline> measure) {
-            return pipeline == null ? 0 : measure.applyAsLong(pipeline);
-        }
-
-        Node createFork() {
-            return new Node(program, pipeline == null ? null : pipeline.fork(), cursor);
-        }
-
-        void addInput(int port, Batch rows) {
-            if (!rows.isEmpty()) {
-                input.add(new PortBatch(port, rows));
-            }
-        }
-
-        /** {@code hasLaterInput} is whether the input may have rows from {@code limit} on. */
-        Pipeline.@Nullable Chunk runChunk(long limit, boolean hasLaterInput, boolean allowsLargeOutput) {
-            Pipeline.Chunk chunk = getPipeline()
-                    .runStep(hasLaterInput ? sliceInput(cursor, limit) : input, cursor, limit, allowsLargeOutput);
-            if (chunk != null) {
-                cursor = chunk.boundary();
-                input = hasLaterInput || cursor < limit ? sliceInput(cursor, Timestamps.END) : new ArrayList<>();
-            }
-            return chunk;
-        }
-
-        private List<PortBatch> sliceInput(long from, long to) {
-            return input.stream()
-                    .map(batch -> new PortBatch(batch.port(), batch.rows().slice(from, to)))
-                    .filter(batch -> !batch.rows().isEmpty())
-                    .collect(Collectors.toCollection(ArrayList::new));
-        }
-
-        void moveToProgram(FragmentProgram newProgram) {
-            program = newProgram;
-            if (pipeline != null) {
-                WireWriter state = WireWriter.createChunked(0);
-                pipeline.writeCheckpoint(state);
-                // The old state is freed before the new one is built.
-                pipeline = null;
-                pipeline = program.factory().restore(new WireReader(state.toChunks()));
-            }
-        }
-    }
-
-    private final Node stage;
-    private final List<Node> scans;
+    private final BufferedPipeline stage;
+    private final List<BufferedPipeline> scans;
     private HeadProgram program;
+    private List<EncodedBucket> scanOutput = List.of();
 
     /**
      * Continues {@code stagePipeline}, or an empty one, at {@code stageCursor}. The scans warm up from empty state, but not from
@@ -97,16 +31,16 @@ final class LaneOperators {
     LaneOperators(HeadProgram program, @Nullable Pipeline stagePipeline, long stageCursor, long minStart) {
         this(
                 program,
-                new Node(program.getStage(), stagePipeline, stageCursor),
+                new BufferedPipeline(program.getStage(), stagePipeline, stageCursor),
                 IntStream.range(0, program.getScans().size())
-                        .mapToObj(port -> new Node(
-                                program.getScans().get(port),
+                        .mapToObj(port -> new BufferedPipeline(
+                                program.getScans().get(port).program(),
                                 null,
                                 Math.max(minStart, program.findScanStart(port, stageCursor))))
                         .toList());
     }
 
-    private LaneOperators(HeadProgram program, Node stage, List<Node> scans) {
+    private LaneOperators(HeadProgram program, BufferedPipeline stage, List<BufferedPipeline> scans) {
         this.program = program;
         this.stage = stage;
         this.scans = scans;
@@ -114,8 +48,8 @@ final class LaneOperators {
 
     /** Returns empty operators that warm up for output from {@code outputFrom} on, but not from before {@code minStart}. */
     static LaneOperators createEmpty(HeadProgram program, long outputFrom, long minStart) {
-        return new LaneOperators(
-                program, null, Math.max(minStart, program.getStage().findWarmUpStart(outputFrom)), minStart);
+        long stageStart = program.runsStage() ? program.getStage().findWarmUpStart(outputFrom) : minStart;
+        return new LaneOperators(program, null, Math.max(minStart, stageStart), minStart);
     }
 
     /** Requires that all accepted rows have been consumed. */
@@ -123,16 +57,25 @@ final class LaneOperators {
         return new LaneOperators(
                 program,
                 stage.createFork(),
-                scans.stream().map(Node::createFork).toList());
+                scans.stream().map(BufferedPipeline::createFork).toList());
     }
 
-    /** Copies the state into a program of its own. The operators are unusable if that throws. */
+    /** Like {@link #createFork}, for the result of {@link HeadProgram#omitStage}. The scans that have not run warm up. */
+    LaneOperators forkScans(HeadProgram scanProgram) {
+        LaneOperators empty = new LaneOperators(scanProgram, null, stage.getCursor(), Timestamps.BEGINNING);
+        return new LaneOperators(
+                scanProgram,
+                empty.stage,
+                IntStream.range(0, scans.size())
+                        .mapToObj(port -> program.getScans().get(port).stagePort() < 0
+                                ? empty.scans.get(port)
+                                : scans.get(port).createFork())
+                        .toList());
+    }
+
+    /** Lets these operators run concurrently with those of other lanes. */
     void separateProgram() {
         program = program.recompile();
-        stage.moveToProgram(program.getStage());
-        for (int port = 0; port < scans.size(); port++) {
-            scans.get(port).moveToProgram(program.getScans().get(port));
-        }
     }
 
     HeadProgram getProgram() {
@@ -144,21 +87,21 @@ final class LaneOperators {
     }
 
     long getStageCursor() {
-        return stage.cursor;
+        return stage.getCursor();
     }
 
     /** Returns the time from which the scan of {@code port} needs rows. */
     long getScanCursor(int port) {
-        return scans.get(port).cursor;
+        return scans.get(port).getCursor();
     }
 
     List<Long> listScanCursors() {
-        return scans.stream().map(scan -> scan.cursor).toList();
+        return scans.stream().map(scan -> scan.getCursor()).toList();
     }
 
     /** Returns the earliest cursor. */
     long findInputStart() {
-        return scans.stream().mapToLong(scan -> scan.cursor).reduce(stage.cursor, Math::min);
+        return scans.stream().mapToLong(scan -> scan.getCursor()).reduce(stage.getCursor(), Math::min);
     }
 
     long measureStage(ToLongFunction<Pipeline> measure) {
@@ -167,41 +110,92 @@ final class LaneOperators {
 
     long measureScans(ToLongFunction<Pipeline> measure) {
         long total = 0;
-        for (Node scan : scans) {
+        for (BufferedPipeline scan : scans) {
             total += scan.measurePipeline(measure);
         }
         return total;
     }
 
-    /** Adds table rows from {@link #getScanCursor} until the limit of the next calls of {@link #computeChunk}. */
+    /**
+     * Adds table rows from {@link #getScanCursor} until the limit of the next calls of {@link #computeChunk}. The ports after those of
+     * the scans are the stage's own, for the rows of producing stages.
+     */
     void acceptRows(int port, List<Batch> batches) {
-        batches.forEach(rows -> scans.get(port).addInput(0, rows));
+        for (Batch rows : batches) {
+            if (port < scans.size()) {
+                scans.get(port).addInput(0, rows);
+            } else {
+                stage.addInput(port - scans.size(), rows);
+            }
+        }
+    }
+
+    /** Returns the output of each scan in the last chunk of a program that runs no stage. It is empty before the stage's cursor. */
+    List<EncodedBucket> takeScanOutput() {
+        List<EncodedBucket> output = scanOutput;
+        scanOutput = List.of();
+        return output;
     }
 
     /** Like {@link Pipeline#runStep}, for the scans and then the stage. The caller repeats it until a chunk ends at {@code limit}. */
     Pipeline.@Nullable Chunk computeChunk(long limit, boolean allowsLargeOutput) {
         long stageLimit = limit;
         for (int port = 0; port < scans.size(); port++) {
-            Node scan = scans.get(port);
-            while (scan.cursor < limit && scan.cursor <= stage.cursor) {
-                boolean isWarmingUp = scan.cursor < stage.cursor;
+            BufferedPipeline scan = scans.get(port);
+            while (scan.getCursor() < limit && scan.getCursor() <= stage.getCursor()) {
+                boolean isWarmingUp = scan.getCursor() < stage.getCursor();
                 Pipeline.Chunk chunk = scan.runChunk(limit, false, allowsLargeOutput);
                 if (chunk == null) {
                     return null;
                 }
-                stage.addInput(port, isWarmingUp ? chunk.rows().slice(stage.cursor, limit) : chunk.rows());
+                addScanRows(port, isWarmingUp ? chunk.rows().slice(stage.getCursor(), limit) : chunk.rows());
             }
-            stageLimit = Math.min(stageLimit, scan.cursor);
+            stageLimit = Math.min(stageLimit, scan.getCursor());
         }
-        return stageLimit <= stage.cursor
-                ? new Pipeline.Chunk(limit, Batch.EMPTY)
-                : stage.runChunk(stageLimit, stageLimit < limit, allowsLargeOutput);
+        if (stageLimit <= stage.getCursor()) {
+            return new Pipeline.Chunk(limit, Batch.EMPTY);
+        }
+        return program.runsStage()
+                ? stage.runChunk(stageLimit, stageLimit < limit, allowsLargeOutput)
+                : encodeScanOutput(stageLimit);
+    }
+
+    private void addScanRows(int port, Batch rows) {
+        HeadProgram.Scan scan = program.getScans().get(port);
+        if (program.runsStage()) {
+            stage.addInput(
+                    scan.stagePort(),
+                    RowHash.partition(
+                                    rows,
+                                    scan.program().outputKeys(),
+                                    scan.program().outputCount())
+                            .get(program.getPartition()));
+        } else {
+            stage.addInput(port, rows);
+        }
+    }
+
+    private Pipeline.Chunk encodeScanOutput(long to) {
+        long from = stage.getCursor();
+        List<PortBatch> batches = stage.takeInput(to);
+        scanOutput = IntStream.range(0, scans.size())
+                .mapToObj(port -> {
+                    Batch rows = Batch.concatenate(batches.stream()
+                            .filter(batch -> batch.port() == port)
+                            .map(PortBatch::rows)
+                            .toList());
+                    return EncodedBucket.encode(
+                            new Bucket(from, to, rows, List.of()),
+                            program.getScans().get(port).program());
+                })
+                .toList();
+        return new Pipeline.Chunk(to, Batch.EMPTY);
     }
 
     /** Creates all pipelines, so that the event loop can {@link #cancel} them while a worker runs them. */
     void createPipelines() {
         stage.getPipeline();
-        scans.forEach(Node::getPipeline);
+        scans.forEach(BufferedPipeline::getPipeline);
     }
 
     /** See {@link Pipeline#cancel}. */

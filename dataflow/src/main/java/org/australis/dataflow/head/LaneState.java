@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LaneState implements StableState {
     private final Lane lane;
-    private final AbsenceLabeler labeler;
+    private AbsenceLabeler labeler;
     private final ProvenanceLog provenance;
     private HeadProgram program;
 
@@ -73,6 +73,10 @@ final class LaneState implements StableState {
 
     AbsenceLabeler getLabeler() {
         return labeler;
+    }
+
+    void setLabeler(AbsenceLabeler newLabeler) {
+        labeler = newLabeler;
     }
 
     ProvenanceLog getProvenance() {

@@ -18,17 +18,19 @@ final class LaneStates implements LaneSet.Listener {
     private final LaneSet lanes;
     private final LaneMemory memory;
     private final StepExecutor executor;
+    private final LaneHooks hooks;
     private final Map<Lane, LaneState> statesByLane = new LinkedHashMap<>();
 
     /** {@code state} belongs to {@code program}. */
     LaneStates(
-            LaneInput input,
+            SUnion input,
             HeadProgram program,
             StableState state,
             LaneMemory memory,
             StepExecutor executor,
             long nowNanos) {
         this.memory = memory;
+        hooks = input.getHooks();
         this.executor = executor;
         LaneOperators operators = createOperators(program, state);
         lanes = new LaneSet(
@@ -126,6 +128,7 @@ final class LaneStates implements LaneSet.Listener {
                     parent.equals(lanes.getStableLane())
                             ? parentState.createFirstChild(child, operators)
                             : parentState.createChild(child, operators));
+            hooks.onFork(fork.startsEmpty() ? null : parent, getState(child));
         }
         return operators != null;
     }
@@ -138,6 +141,7 @@ final class LaneStates implements LaneSet.Listener {
         }
         statesByLane.put(
                 snapshot, state.createChild(snapshot, state.getOperators().createFork()));
+        hooks.onFork(lane, getState(snapshot));
         return true;
     }
 
@@ -147,6 +151,7 @@ final class LaneStates implements LaneSet.Listener {
         LOG.trace("{} discards {}", state.getProgram().getStage().name(), lane);
         state.abandonStep();
         state.discard();
+        hooks.onDiscard(lane);
     }
 
     /** A lane that does not fit counts as one that has failed. */
@@ -167,6 +172,8 @@ final class LaneStates implements LaneSet.Listener {
     }
 
     private static LaneOperators createOperators(HeadProgram program, StableState state) {
-        return new LaneOperators(program, state.getPipeline(), state.getCursor(), Timestamps.BEGINNING);
+        return state instanceof LaneState root && !program.runsStage()
+                ? root.getOperators()
+                : new LaneOperators(program, state.getPipeline(), state.getCursor(), Timestamps.BEGINNING);
     }
 }

@@ -11,6 +11,7 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.input.ScanReader;
+import org.australis.ingest.state.Coverage;
 
 /**
  * The only serializing input operator of a chain. It reduces the source streams of all scans to the frontiers, the coverage and the
@@ -22,6 +23,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     private final List<Integer> scansByPort;
     private final DeadlineQueue deadlines;
     private final Runnable changeListener;
+    private final LaneHooks hooks;
     private ScanInputs inputs;
 
     SUnion(
@@ -29,7 +31,9 @@ final class SUnion implements LaneInput, ScanReader.Listener {
             DeployedQuery query,
             List<Integer> scansByPort,
             long deadlineNanos,
-            Runnable changeListener) {
+            Runnable changeListener,
+            LaneHooks hooks) {
+        this.hooks = hooks;
         this.provider = provider;
         this.query = query;
         this.scansByPort = scansByPort;
@@ -40,6 +44,10 @@ final class SUnion implements LaneInput, ScanReader.Listener {
 
     ScanInputs getInputs() {
         return inputs;
+    }
+
+    LaneHooks getHooks() {
+        return hooks;
     }
 
     DeadlineQueue getDeadlines() {
@@ -95,10 +103,12 @@ final class SUnion implements LaneInput, ScanReader.Listener {
 
     @Override
     public long getStableFrontier() {
+        // The output of its producers limits a stage that does not read all scans.
         long limit = query.findOutputEnd() == Timestamps.END
+                        && scansByPort.size() == query.getEntry().scans().size()
                 ? inputs.findClosedEventLimit(query.getEntry().plan())
                 : query.findOutputEnd();
-        return Math.min(inputs.findCommittedFrontier(), limit);
+        return Math.min(Math.min(inputs.findCommittedFrontier(), hooks.getProducerFrontier()), limit);
     }
 
     @Override
@@ -113,7 +123,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
 
     @Override
     public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
-        deadlines.addLiveSpan(streams, from, to, originNanos);
+        deadlines.addLiveSpan(hooks.allowsForks() ? streams : StreamSets.EMPTY, from, to, originNanos);
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
@@ -157,9 +158,14 @@ final class ScanInputs {
      * @param operators each of their scans is read from its own cursor on
      */
     CompletableFuture<StepInput> readRows(
-            StepPlan plan, LaneOperators operators, boolean isCommittedOnly, boolean isBacklog) {
+            StepPlan plan,
+            LaneOperators operators,
+            boolean isCommittedOnly,
+            boolean isBacklog,
+            Map<Integer, InputRows> producerRows) {
         int maxRowCount = (int) (operators.getProgram().getStage().stepRowCount() * (isBacklog ? 1 : LIVE_STEP_FACTOR));
         Map<Integer, CompletableFuture<InputRows>> readsByPort = new TreeMap<>();
+        producerRows.forEach((port, rows) -> readsByPort.put(port, CompletableFuture.completedFuture(rows)));
         for (int port = 0; port < readers.size(); port++) {
             ScanReader reader = readers.get(port);
             long from = Math.max(plan.from(), operators.getScanCursor(port));
@@ -191,13 +197,23 @@ final class ScanInputs {
         return result;
     }
 
+    /** Returns whether a scan can still get rows that start a deadline. */
+    boolean hasOpenEventScan() {
+        return IntStream.range(0, readers.size()).anyMatch(this::isOpenEventScan)
+                || !index.getFirstStreams().isEmpty();
+    }
+
+    private boolean isOpenEventScan(int port) {
+        return !versionPorts.get(port) && readers.get(port).getStableFrontier() != Timestamps.END;
+    }
+
     /** Returns why no input arrives, an empty list if some does, or null while that is not known. */
     @Nullable
     List<MissingInput> findStallCause(long since) {
         boolean isKnown = true;
         List<MissingInput> causes = new ArrayList<>();
         for (int port = 0; port < readers.size(); port++) {
-            if (!versionPorts.get(port) && readers.get(port).getStableFrontier() != Timestamps.END) {
+            if (isOpenEventScan(port)) {
                 List<MissingInput> cause = readers.get(port).findStallCause();
                 if (cause == null) {
                     isKnown = false;

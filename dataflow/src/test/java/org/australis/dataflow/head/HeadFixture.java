@@ -26,6 +26,7 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
@@ -105,14 +106,13 @@ final class HeadFixture implements StageOutput {
         feed = new Feed(environment.storage(), "output", cursor);
         DeployedQuery query = createQuery(environment.capacities());
         MissingInput identity = query.describeFragment(MissingInput.Cause.BACKLOG, 0, 0);
-        HeadProgram program = new HeadProgram(
-                query.compile(new QueryPlan.StageInput(false, 0), identity),
-                List.of(query.compile(new QueryPlan.StageInput(true, 0), identity)),
-                List.of(new TimeGrid(SECOND, 0)));
+        HeadProgram program = HeadProgram.compileScans(
+                query, PlanFragment.FIRST, query.compile(new QueryPlan.StageInput(false, 0), identity));
         HeadContext context =
                 new HeadContext(environment, resources, (_, _, listener) -> new InMemoryScanReader(2, listener));
 
-        SUnion union = new SUnion(context.input(), query, List.of(0), DEADLINE_NANOS, context.ticker()::requestTick);
+        SUnion union = new SUnion(
+                context.input(), query, List.of(0), DEADLINE_NANOS, context.ticker()::requestTick, LaneHooks.NONE);
         reader = (InMemoryScanReader) union.getInputs().getReaders().getFirst();
         driver = new LaneDriver(
                 context,

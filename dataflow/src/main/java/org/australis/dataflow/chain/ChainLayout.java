@@ -1,0 +1,82 @@
+package org.australis.dataflow.chain;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+
+/** The edges along which the lanes of {@code plan} travel. Any fragment that consumes a scan can be a head. */
+public record ChainLayout(QueryPlan plan) {
+    /** Returns the scans that a head on {@code stage} runs: the stage's own by port, and then those that no producer of it depends on. */
+    public List<Integer> listHeadScans(int stage) {
+        List<Integer> ownScans = listOwnScans(stage);
+        return ownScans.isEmpty()
+                ? ownScans
+                : Stream.concat(
+                                ownScans.stream(),
+                                IntStream.range(0, plan.scans().size())
+                                        .filter(scan -> !dependsOn(stage, findScanConsumer(scan)))
+                                        .boxed())
+                        .toList();
+    }
+
+    /** Returns how far back the rows of {@code scan} can affect the result, or {@code Timestamps.END}. */
+    public long computeLookback(int scan) {
+        int consumer = findScanConsumer(scan);
+        return IntStream.range(0, plan.stages().size())
+                .filter(stage -> dependsOn(stage, consumer))
+                .mapToLong(stage -> plan.stages().get(stage).lookback())
+                .reduce(plan.scans().get(scan).lookback(), Timestamps::add);
+    }
+
+    /** Returns the port at which {@code stage} reads {@code input}, or -1. */
+    public int findPort(int stage, QueryPlan.StageInput input) {
+        return plan.stages().get(stage).inputs().indexOf(input);
+    }
+
+    int findScanConsumer(int scan) {
+        int stage = 0;
+        while (findPort(stage, new QueryPlan.StageInput(true, scan)) < 0) {
+            stage++;
+        }
+        return stage;
+    }
+
+    /** Returns whether {@code stage} is {@code other}, or reads its output directly or indirectly. */
+    boolean dependsOn(int stage, int other) {
+        return stage == other || streamProducerStages(stage).anyMatch(producer -> dependsOn(producer, other));
+    }
+
+    List<PlanFragment> listProducers(int stage) {
+        return listFragments(streamProducerStages(stage));
+    }
+
+    /** Returns the heads that send their scan output directly to {@code stage}, which then reads no other stage in their lanes. */
+    List<PlanFragment> listAdjacentHeads(int stage) {
+        boolean isLeaf = listProducers(stage).isEmpty();
+        return listFragments(IntStream.range(0, plan.stages().size())
+                .filter(head ->
+                        !listOwnScans(head).isEmpty() && (head == stage || (isLeaf && !dependsOn(head, stage)))));
+    }
+
+    private List<Integer> listOwnScans(int stage) {
+        return plan.stages().get(stage).inputs().stream()
+                .filter(QueryPlan.StageInput::scan)
+                .map(QueryPlan.StageInput::index)
+                .toList();
+    }
+
+    private IntStream streamProducerStages(int stage) {
+        return plan.stages().get(stage).inputs().stream()
+                .filter(input -> !input.scan())
+                .mapToInt(QueryPlan.StageInput::index);
+    }
+
+    private List<PlanFragment> listFragments(IntStream stages) {
+        return stages.boxed()
+                .flatMap(stage -> IntStream.range(0, plan.stages().get(stage).partitionCount())
+                        .mapToObj(partition -> new PlanFragment(stage, partition)))
+                .toList();
+    }
+}

@@ -1,0 +1,45 @@
+package org.australis.dataflow.head;
+
+import java.util.Map;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.InputRows;
+import org.australis.dataflow.step.EncodedBucket;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the lanes of a {@link LaneDriver} to the other fragments of their plan. All calls are on the event loop. */
+interface LaneHooks {
+    /** For a plan with one fragment. */
+    LaneHooks NONE = new LaneHooks() {};
+
+    /** Returns whether overdue input causes forks. Otherwise there is only the stable lane. */
+    default boolean allowsForks() {
+        return true;
+    }
+
+    /** Returns the time up to which the stable output of all producing stages has arrived. */
+    default long getProducerFrontier() {
+        return Timestamps.END;
+    }
+
+    /** Returns the latest end of the next step of {@code lane}, at most {@code limit}. A time up to its cursor postpones the step. */
+    default long limitStep(Lane lane, long limit) {
+        return limit;
+    }
+
+    /** Returns the rows of the producing stages for {@code plan}, by their port of {@link LaneOperators#acceptRows}. */
+    default Map<Integer, InputRows> readProducerRows(StepPlan plan) {
+        return Map.of();
+    }
+
+    /** {@code child} is a new lane or snapshot. {@code parent} is null if it starts from empty state. */
+    default void onFork(@Nullable Lane parent, LaneState child) {}
+
+    default void onDiscard(Lane lane) {}
+
+    /**
+     * A lane that runs no stage has computed a chunk, which {@link LaneOperators#takeScanOutput} returns.
+     *
+     * @param labeledSpan has the chunk's label and no rows. It is null during a warm-up.
+     */
+    default void onScanOutput(LaneState state, @Nullable EncodedBucket labeledSpan) {}
+}
