@@ -13,10 +13,13 @@ import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
+import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineOptions;
+import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
+import org.australis.lab.skywatch.traffic.TrafficSchemas;
 import org.australis.lab.skywatch.workload.QueryFamily;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
@@ -26,16 +29,16 @@ import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 
 /**
- * Prints the CPU time and the output of the Sky Watch queries by family, for one replica of each in one thread; see
- * {@link QueryRun}. The phases are 20 s of ordinary traffic with one storm, and then 10 s with the hot key. The first pass
- * includes the warm-up.
+ * Prints the CPU time, allocation and state of the Sky Watch queries by family, for one replica of each in one thread; see
+ * {@link QueryRun}. Each family reads the union of its selections, as if it had a node of its own. The phases are 60 s of
+ * ordinary traffic with two storms, and then 10 s with the hot key. The first pass includes the warm-up.
  *
  * <p>The optional arguments are a regular expression that selects queries by name, the number of passes, and the
  * milliseconds of traffic in a step, which are a multiple of 50 and divide 10,000.
  */
 public final class QueryBenchmark {
-    private static final int HOT_KEY_START_TICK = 20 * SkyWatchTraffic.TICKS_PER_SECOND;
-    private static final int END_TICK = 30 * SkyWatchTraffic.TICKS_PER_SECOND;
+    private static final int HOT_KEY_START_TICK = 60 * SkyWatchTraffic.TICKS_PER_SECOND;
+    private static final int END_TICK = 70 * SkyWatchTraffic.TICKS_PER_SECOND;
 
     private final SkyWatchTraffic traffic = new SkyWatchTraffic(
             1,
@@ -43,15 +46,11 @@ public final class QueryBenchmark {
             SkyWatchTraffic.FULL_SITE_COUNT,
             SkyWatchTraffic.DEFAULT_START_TIME,
             new SkyWatchTraffic.Schedule(0, HOT_KEY_START_TICK, END_TICK));
-    private final Map<SkyWatchQuery, QueryRun> runs = new LinkedHashMap<>();
+    private final List<FamilyRun> families = new ArrayList<>();
     private final int stepTickCount;
 
-    /** The usage of one family in one phase. */
-    private record FamilyUsage(QueryRun.Usage scans, QueryRun.Usage stages) {
-        FamilyUsage() {
-            this(new QueryRun.Usage(), new QueryRun.Usage());
-        }
-    }
+    /** {@code selection} has the detections that any of {@code runs} needs. */
+    private record FamilyRun(String name, Selection selection, List<QueryRun> runs) {}
 
     private QueryBenchmark(Map<SkyWatchQuery, QueryPlan> plans, int stepTickCount) {
         this.stepTickCount = stepTickCount;
@@ -59,7 +58,21 @@ public final class QueryBenchmark {
                 Timestamps.BEGINNING,
                 Map.of(SkyWatchWorkload.KNOWN_SOURCES_TABLE, traffic.getKnownSources()),
                 Long.MAX_VALUE);
-        plans.forEach((query, plan) -> runs.put(query, new QueryRun(query, plan, options)));
+        for (QueryFamily family : QueryFamily.values()) {
+            List<QueryRun> runs = new ArrayList<>();
+            List<Selection> selections = new ArrayList<>();
+            plans.forEach((query, plan) -> {
+                if (query.family() == family) {
+                    runs.add(new QueryRun(query, plan, options));
+                    plan.scans().stream()
+                            .filter(scan -> scan.table().equals(SkyWatchWorkload.DETECTIONS_TABLE))
+                            .forEach(scan -> selections.add(ScanSelections.deriveSelection(scan)));
+                }
+            });
+            if (!runs.isEmpty()) {
+                families.add(new FamilyRun(family.name().toLowerCase(Locale.ROOT), Selection.uniteSelections(selections), runs));
+            }
+        }
     }
 
     public static void main(String[] arguments) {
@@ -86,71 +99,55 @@ public final class QueryBenchmark {
                 statement.options().plannerOptions());
     }
 
+
     private void runPhase(String title, int firstTick, int endTick) {
-        Map<QueryFamily, FamilyUsage> usages = new TreeMap<>();
-        Function<SkyWatchQuery, FamilyUsage> getUsage =
-                query -> usages.computeIfAbsent(query.family(), _ -> new FamilyUsage());
+        Map<String, QueryRun.Usage> usages = new LinkedHashMap<>();
         for (int tick = firstTick; tick < endTick; tick += stepTickCount) {
             long from = traffic.getTickStart(tick);
             long to = traffic.getTickStart((long) tick + stepTickCount);
-            for (int regionIndex :
-                    IntStream.range(0, SkyWatchWorkload.FULL_REGION_COUNT).toArray()) {
-                Map<String, Batch> rowsByTable = generateRows(regionIndex, tick);
-                runs.forEach((query, run) -> run.runScans(
-                        regionIndex,
-                        rowsByTable,
-                        from,
-                        to,
-                        getUsage.apply(query).scans()));
+            List<Batch> detections = generateDetectionsByRegion(tick);
+            Batch notices = Batch.concatenate(IntStream.range(tick, tick + stepTickCount).mapToObj(traffic::generateNotices).toList());
+            for (FamilyRun family : families) {
+                QueryRun.Usage usage = usages.computeIfAbsent(family.name(), _ -> new QueryRun.Usage());
+                List<Batch> input = detections.stream()
+                        .map(family.selection()::selectRows)
+                        .map(rows -> family.selection().restoreColumns(rows, TrafficSchemas.DETECTIONS))
+                        .toList();
+                family.runs().forEach(run -> run.runStep(input, notices, from, to, usage));
+                usage.maxStateBytes = Math.max(usage.maxStateBytes, family.runs().stream().mapToLong(QueryRun::estimateStateBytes).sum());
             }
-            runs.forEach((query, run) ->
-                    run.runStages(from, to, getUsage.apply(query).stages()));
         }
         double seconds = (double) (endTick - firstTick) / SkyWatchTraffic.TICKS_PER_SECOND;
-        System.out.printf(
-                Locale.ROOT,
-                "%-18s %10s %10s %12s %10s %14s%n",
-                title,
-                "scan ms/s",
-                "stage ms/s",
-                "scan rows/s",
-                "scan MB/s",
-                "result rows/s");
-        usages.forEach((family, usage) -> printTotals(family.name().toLowerCase(Locale.ROOT), List.of(usage), seconds));
+        System.out.printf(Locale.ROOT, "%-18s %10s %10s %15s %10s %14s%n", title, "scan ms/s", "stage ms/s", "allocated MB/s", "state MiB", "result rows/s");
+        usages.forEach((name, usage) -> printTotals(name, List.of(usage), seconds));
         printTotals("total", usages.values(), seconds);
-        System.out.printf(
-                Locale.ROOT,
-                "digest of the results: %016x%n%n",
-                runs.values().stream().mapToLong(QueryRun::getResultDigest).sum());
+        System.out.printf(Locale.ROOT, "digest of the results: %016x%n%n", usages.values().stream().mapToLong(usage -> usage.resultDigest).sum());
     }
 
-    private Map<String, Batch> generateRows(int regionIndex, int firstTick) {
-        List<Batch> detections = new ArrayList<>();
-        List<Batch> notices = new ArrayList<>();
-        for (int tick = firstTick; tick < firstTick + stepTickCount; tick++) {
-            for (int site : SkyWatchWorkload.listSites(regionIndex)) {
-                detections.add(traffic.generateDetections(site, tick));
+    private List<Batch> generateDetectionsByRegion(int firstTick) {
+        List<Batch> detectionsByRegion = new ArrayList<>();
+        for (int regionIndex = 0; regionIndex < SkyWatchWorkload.FULL_REGION_COUNT; regionIndex++) {
+            List<Batch> parts = new ArrayList<>();
+            for (int tick = firstTick; tick < firstTick + stepTickCount; tick++) {
+                for (int site : SkyWatchWorkload.listSites(regionIndex)) {
+                    parts.add(traffic.generateDetections(site, tick));
+                }
             }
-            notices.add(traffic.generateNotices(tick));
+            detectionsByRegion.add(Batch.concatenate(parts));
         }
-        return Map.of(
-                SkyWatchWorkload.DETECTIONS_TABLE,
-                Batch.concatenate(detections),
-                SkyWatchWorkload.NOTICES_TABLE,
-                Batch.concatenate(notices));
+        return detectionsByRegion;
     }
 
-    private static void printTotals(String name, Collection<FamilyUsage> usages, double seconds) {
-        ToDoubleFunction<ToLongFunction<FamilyUsage>> computeRate =
-                getCount -> (double) usages.stream().mapToLong(getCount).sum() / seconds;
+    private static void printTotals(String name, Collection<QueryRun.Usage> usages, double seconds) {
+        ToDoubleFunction<ToLongFunction<QueryRun.Usage>> computeTotal = getCount -> (double) usages.stream().mapToLong(getCount).sum();
         System.out.printf(
                 Locale.ROOT,
-                "%-18s %10.1f %10.1f %12.0f %10.2f %14.0f%n",
+                "%-18s %10.1f %10.1f %15.1f %10.1f %14.0f%n",
                 name,
-                computeRate.applyAsDouble(usage -> usage.scans().cpuNanos) / Timestamps.MILLISECOND,
-                computeRate.applyAsDouble(usage -> usage.stages().cpuNanos) / Timestamps.MILLISECOND,
-                computeRate.applyAsDouble(usage -> usage.scans().outputRowCount),
-                computeRate.applyAsDouble(usage -> usage.scans().outputByteCount) / 1e6,
-                computeRate.applyAsDouble(usage -> usage.stages().outputRowCount));
+                computeTotal.applyAsDouble(usage -> usage.scanNanos) / seconds / Timestamps.MILLISECOND,
+                computeTotal.applyAsDouble(usage -> usage.stageNanos) / seconds / Timestamps.MILLISECOND,
+                computeTotal.applyAsDouble(usage -> usage.allocatedBytes) / seconds / 1e6,
+                computeTotal.applyAsDouble(usage -> usage.maxStateBytes) / (1 << 20),
+                computeTotal.applyAsDouble(usage -> usage.resultRowCount) / seconds);
     }
 }
