@@ -4,7 +4,7 @@ import java.util.List;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-import org.australis.dataflow.stage.StableState;
+import org.australis.engine.Pipeline;
 
 /**
  * The state of a stable lane.
@@ -15,12 +15,11 @@ import org.australis.dataflow.stage.StableState;
  * @param state empty if the query is dropped or has reached its replacement, so that nothing may be computed after {@code cursor}
  */
 record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedBytes state) {
-    static Checkpoint capture(StableState lane, boolean isFinished, OutputDigest digest, List<Long> retainedFrom) {
+    /** Returns a checkpoint without {@link #retainedFrom}. */
+    static Checkpoint encodePipeline(Pipeline pipeline, long cursor, long digest) {
         WireWriter state = WireWriter.createChunked(0);
-        if (!isFinished) {
-            lane.getPipeline().writeCheckpoint(state);
-        }
-        return new Checkpoint(lane.getCursor(), digest.getValue(), retainedFrom, state.toChunks());
+        pipeline.writeCheckpoint(state);
+        return new Checkpoint(cursor, digest, List.of(), state.toChunks());
     }
 
     boolean isFinal() {

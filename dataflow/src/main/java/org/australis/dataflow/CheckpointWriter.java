@@ -2,13 +2,16 @@ package org.australis.dataflow;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.stage.StableState;
+import org.australis.engine.Pipeline;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.RetentionHorizon;
 import org.australis.transport.Endpoint;
@@ -131,19 +134,26 @@ final class CheckpointWriter {
         }
     }
 
-    /** {@code checkpointFactory} gets the time from which each output is retained. */
-    void saveCheckpoint(
-            long cursor,
-            Function<List<Long>, Checkpoint> checkpointFactory,
-            LongConsumer savedListener,
-            Consumer<RuntimeException> failureListener) {
+    /** Encodes a fork of a usable {@code state} outside the event loop. The checkpoint retains no output. */
+    CompletableFuture<Checkpoint> encodeState(StableState state, boolean isFinished, long digest) {
+        long cursor = state.getCursor();
+        if (isFinished) {
+            return CompletableFuture.completedFuture(new Checkpoint(cursor, digest, List.of(), ChunkedBytes.EMPTY));
+        }
+        Pipeline fork = state.getPipeline().fork();
+        return endpoint.environment().scheduler().offload(() -> Checkpoint.encodePipeline(fork, cursor, digest));
+    }
+
+    /** Saves {@code state} with the output that is still needed. */
+    void saveCheckpoint(Checkpoint state, LongConsumer savedListener, Consumer<RuntimeException> failureListener) {
+        long cursor = state.cursor();
         List<Long> retainedFrom = new ArrayList<>();
         for (Feed feed : store.getOutputs()) {
             retainedFrom.add(
                     Math.max(feed.getRetainedFrom(), Math.min(cursor, findNeededFrom(retainedFrom.size(), cursor))));
         }
         Futures.addCallbacks(
-                store.save(checkpointFactory.apply(retainedFrom)),
+                store.save(state.withRetainedFrom(retainedFrom)),
                 _ -> {
                     isSaving = false;
                     savedCursor = cursor;

@@ -1,8 +1,9 @@
 package org.australis.dataflow;
 
 import java.util.Collections;
-import java.util.List;
 import java.util.function.Consumer;
+import org.australis.core.io.Futures;
+import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageRun;
 import org.jspecify.annotations.Nullable;
 
@@ -65,50 +66,71 @@ final class StateCapturer {
     /** Passes the latest intact state to {@code consumer}, or null if the replica restarts first. */
     void captureState(Consumer<@Nullable Checkpoint> consumer) {
         runWithStableState(() -> {
+            if (isStateUsable()) {
+                encodeState(state -> consumer.accept(state == null ? null : retainAllOutput(state)));
+                return;
+            }
             Checkpoint state = null;
             try {
-                state = findLatestState();
+                state = isClosed() || isRunning() ? null : retainAllOutput(readSavedState());
             } finally {
                 consumer.accept(state);
             }
         });
     }
 
-    private @Nullable Checkpoint findLatestState() {
-        List<Long> retainedFrom = output.getFeeds().stream()
-                .map(feed -> Math.min(feed.getRetainedFrom(), lifecycle.getStableFrontier()))
-                .toList();
-        if (isStateUsable()) {
-            return createCheckpoint(retainedFrom);
-        }
-        if (lifecycle.getState() instanceof ReplicaState.Closed || isRunning()) {
-            return null;
-        }
+    private Checkpoint readSavedState() {
         Checkpoint saved = checkpoints.readCheckpoint();
-        return saved == null
-                ? Checkpoint.capture(loader.createIndependentState(), false, new OutputDigest(0), retainedFrom)
-                : saved.withRetainedFrom(retainedFrom);
+        if (saved != null) {
+            return saved;
+        }
+        StableState empty = loader.createIndependentState();
+        return Checkpoint.encodePipeline(empty.getPipeline(), empty.getCursor(), 0);
+    }
+
+    private Checkpoint retainAllOutput(Checkpoint state) {
+        return state.withRetainedFrom(output.getFeeds().stream()
+                .map(feed -> Math.min(feed.getRetainedFrom(), lifecycle.getStableFrontier()))
+                .toList());
     }
 
     private void saveCheckpoint() {
         Checkpoint unsavedCopy = checkpoints.takeUnsavedCopy();
-        Checkpoint copy = isFinished() ? null : unsavedCopy;
-        if (copy != null || isStateUsable()) {
-            checkpoints.saveCheckpoint(
-                    lifecycle.getStableFrontier(),
-                    copy != null ? copy::withRetainedFrom : this::createCheckpoint,
-                    cursor -> {
-                        mayHaveStaleReport = false;
-                        reportCheckpoint(cursor);
-                    },
-                    lifecycle::onFailure);
+        if (unsavedCopy != null && !isFinished()) {
+            saveState(unsavedCopy);
+        } else if (isStateUsable()) {
+            encodeState(this::saveState);
         } else {
             checkpoints.cancelSave();
         }
     }
 
-    private Checkpoint createCheckpoint(List<Long> retainedFrom) {
-        return Checkpoint.capture(lifecycle.getState().stableState(), isFinished(), output.getDigest(), retainedFrom);
+    private void saveState(@Nullable Checkpoint state) {
+        if (state == null) {
+            checkpoints.cancelSave();
+            return;
+        }
+        checkpoints.saveCheckpoint(
+                state,
+                cursor -> {
+                    mayHaveStaleReport = false;
+                    reportCheckpoint(cursor);
+                },
+                lifecycle::onFailure);
+    }
+
+    /** Passes the present state to {@code consumer} once it is encoded, or null if that fails or the replica closes first. */
+    private void encodeState(Consumer<@Nullable Checkpoint> consumer) {
+        Futures.addCallbacks(
+                checkpoints.encodeState(
+                        lifecycle.getState().stableState(),
+                        isFinished(),
+                        output.getDigest().getValue()),
+                state -> lifecycle.runGuardedTask(() -> consumer.accept(isClosed() ? null : state)),
+                error -> {
+                    consumer.accept(null);
+                    lifecycle.onFailure(error);
+                });
     }
 
     private void reportCheckpoint(long cursor) {
@@ -131,10 +153,14 @@ final class StateCapturer {
     /** After a failure, the pipeline may be in the middle of a step, or its last output may not have been logged. */
     private boolean isStateUsable() {
         ReplicaState state = lifecycle.getState();
-        return !(state instanceof ReplicaState.Closed)
+        return !isClosed()
                 && !(state instanceof ReplicaState.Running(StageRun run) && run.isStepRunning())
                 && state.stableState().isUsable()
                 && output.getLogEnd() >= lifecycle.getStableFrontier();
+    }
+
+    private boolean isClosed() {
+        return lifecycle.getState() instanceof ReplicaState.Closed;
     }
 
     private boolean isRunning() {

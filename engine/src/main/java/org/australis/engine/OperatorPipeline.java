@@ -3,6 +3,8 @@ package org.australis.engine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
@@ -40,6 +42,9 @@ final class OperatorPipeline implements Pipeline {
     @SuppressWarnings("VolatileArrayField") // The array is replaced whole, and its elements never change.
     private volatile Operator[] operators;
 
+    /** The number of pipelines that hold {@link #operators} since a fork, or null if this one owns them. Only an owner modifies them. */
+    private volatile @Nullable AtomicInteger holderCount;
+
     private volatile boolean isCancelled;
     private final List<Consumer<Batch>> outputs = new ArrayList<>();
     private final List<Batch> pendingOutput = new ArrayList<>();
@@ -59,6 +64,23 @@ final class OperatorPipeline implements Pipeline {
         this.lastBoundary = lastBoundary;
         chunkBytes = Math.min(MAX_CHUNK_BYTES, graph.memoryQuotaBytes() / 8);
         connectOperators();
+    }
+
+    /** Copies the operators unless no other pipeline holds them. */
+    private void acquireOperators() {
+        AtomicInteger count = holderCount;
+        if (count == null) {
+            return;
+        }
+        if (count.get() > 1) {
+            operators = forkOperators();
+            count.decrementAndGet();
+            connectOperators();
+        }
+        holderCount = null;
+        if (isCancelled) {
+            cancel();
+        }
     }
 
     private void connectOperators() {
@@ -101,6 +123,7 @@ final class OperatorPipeline implements Pipeline {
     public void accept(int port, Batch batch) {
         // The planner may have simplified away the part of the plan that reads a port.
         if (!batch.isEmpty() && port < graph.consumersByPort().size()) {
+            acquireOperators();
             hasAcceptedRows = true;
             // New rows and their indexes replace shared ones.
             sharedBytes -= sharedBytes > 0 ? 2 * batch.estimateBytes() : 0;
@@ -117,6 +140,7 @@ final class OperatorPipeline implements Pipeline {
         if (boundary == lastBoundary) {
             return Batch.EMPTY;
         }
+        acquireOperators();
         for (int index = 0; index < operators.length; index++) {
             operators[index].advance(boundary, outputs.get(index));
         }
@@ -133,9 +157,10 @@ final class OperatorPipeline implements Pipeline {
         boolean canOverflow =
                 Timestamps.add(from, graph.safeStepDuration()) < limit || isLargeInput(input, from, limit);
         if (!allowsLargeOutput
-                && needsLargeCopies(input, canOverflow || graph.stateGrowth().canEmitTable(from, limit))) {
+                && needsLargeCopies(input, canOverflow, graph.stateGrowth().canEmitTable(from, limit))) {
             return null;
         }
+        acquireOperators();
         for (long boundary = limit; ; ) {
             boolean isSingleTimestamp = boundary <= from + 1;
             isStepRepeatable = canOverflow && !(isSingleTimestamp && allowsLargeOutput);
@@ -171,10 +196,11 @@ final class OperatorPipeline implements Pipeline {
     }
 
     /** Operators copy their input into their state. A fork, or the output of a whole table, copies the state. */
-    private boolean needsLargeCopies(List<PortBatch> input, boolean copiesState) {
+    private boolean needsLargeCopies(List<PortBatch> input, boolean needsFork, boolean canEmitTable) {
         long limitBytes = graph.memoryQuotaBytes() / 4;
         return PortBatch.estimateTotalBytes(input) > limitBytes
-                || (copiesState && estimateStateBytes() > limitBytes && estimateForkBytes() > limitBytes);
+                || (estimateStateBytes() > limitBytes
+                        && (canEmitTable || (needsFork && estimateForkBytes() > limitBytes)));
     }
 
     /** Returns whether the input exceeds a chunk, or could fill the quota with state that shorter steps would release in time. */
@@ -190,7 +216,9 @@ final class OperatorPipeline implements Pipeline {
     @Override
     public void cancel() {
         isCancelled = true;
-        Stream.of(operators).forEach(Operator::cancel);
+        if (holderCount == null) {
+            Stream.of(operators).forEach(Operator::cancel);
+        }
     }
 
     /** Returns the median result time of the pending output, or else of the input before {@code boundary}. */
@@ -251,17 +279,23 @@ final class OperatorPipeline implements Pipeline {
     @Override
     public Pipeline fork() {
         checkAtBoundary("fork");
-        OperatorPipeline copy = new OperatorPipeline(graph, forkOperators(), lastBoundary);
+        AtomicInteger count = Objects.requireNonNullElseGet(holderCount, () -> new AtomicInteger(1));
+        count.incrementAndGet();
+        holderCount = count;
+        OperatorPipeline copy = new OperatorPipeline(graph, operators, lastBoundary);
+        copy.holderCount = count;
         copy.sharedBytes = estimateStateBytes() - estimateForkBytes();
         return copy;
     }
 
     @Override
     public long estimateForkBytes() {
-        return Stream.of(operators)
-                .filter(operator -> !operator.sharesStateWithForks())
-                .mapToLong(Operator::estimateStateBytes)
-                .sum();
+        return new StateFootprint(operators).getMutableBytes();
+    }
+
+    @Override
+    public StateFootprint measureFootprint() {
+        return new StateFootprint(operators);
     }
 
     @Override

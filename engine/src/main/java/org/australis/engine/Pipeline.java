@@ -42,7 +42,10 @@ public interface Pipeline {
     /** Makes a running step throw soon, if it could take very long. Any thread may call it. The pipeline is then unusable. */
     void cancel();
 
-    /** Returns an independent copy. Call it only between {@link #advance} and the next {@link #accept}. */
+    /**
+     * Returns an independent copy in constant time. Call it only between {@link #advance} and the next {@link #accept}. Both pipelines
+     * may then run concurrently. They share immutable state, and the first to be used copies the rest.
+     */
     Pipeline fork();
 
     /** Writes the state. Call it only between {@link #advance} and the next {@link #accept}. */
@@ -50,10 +53,11 @@ public interface Pipeline {
 
     long estimateStateBytes();
 
-    /** Returns the part of the state that a {@link #fork} copies, at once or in its first step. */
-    default long estimateForkBytes() {
-        return estimateStateBytes();
-    }
+    /** Returns the part of the state that a {@link #fork} copies in its first step. */
+    long estimateForkBytes();
+
+    /** Call it only between {@link #advance} and the next {@link #accept}. */
+    StateFootprint measureFootprint();
 
     /** Returns the part of the state that this fork still shares with its origin. */
     default long estimateSharedBytes() {

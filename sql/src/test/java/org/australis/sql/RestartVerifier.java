@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
@@ -34,7 +36,7 @@ final class RestartVerifier {
     private final SplittableRandom random;
     private final LongUnaryOperator lookbackMapper;
     private int nonEmptyCutCount;
-    private int dividedStepCount;
+    private final AtomicInteger dividedStepCount = new AtomicInteger();
 
     /** {@code lookbackMapper} maps each finite planned lookback to the one under test. */
     RestartVerifier(
@@ -64,7 +66,7 @@ final class RestartVerifier {
 
     /** Returns how many calls of {@link Pipeline#runStep} stopped before their limit. */
     int getDividedStepCount() {
-        return dividedStepCount;
+        return dividedStepCount.get();
     }
 
     /** Verifies a step and its producers, and returns the step's output. */
@@ -118,9 +120,11 @@ final class RestartVerifier {
         WireWriter checkpoint = new WireWriter();
         pipeline.writeCheckpoint(checkpoint);
         Pipeline fork = pipeline.fork();
+        CompletableFuture<Batch> forkOutput =
+                CompletableFuture.supplyAsync(() -> runSteps(fork, inputs, cut, Timestamps.END));
         Batch expected = output.slice(cut, Timestamps.END);
         verifyRows(id, runSteps(pipeline, inputs, cut, Timestamps.END), expected, "after a warm-up to " + cut);
-        verifyRows(id, runSteps(fork, inputs, cut, Timestamps.END), expected, "after a fork at " + cut);
+        verifyRows(id, forkOutput.join(), expected, "after a fork at " + cut);
         Pipeline restored = factory.restore(new WireReader(checkpoint.toByteArray()));
         verifyRows(id, runSteps(restored, inputs, cut, Timestamps.END), expected, "after a restore at " + cut);
         if (!expected.isEmpty()
@@ -161,7 +165,7 @@ final class RestartVerifier {
                     .as("rows within the chunk from %d to %d", cursor, chunk.boundary())
                     .isEqualTo(chunk.rows().rowCount());
             outputs.add(chunk.rows());
-            dividedStepCount += chunk.boundary() < to ? 1 : 0;
+            dividedStepCount.addAndGet(chunk.boundary() < to ? 1 : 0);
             cursor = chunk.boundary();
         }
         return Batch.concatenate(outputs);

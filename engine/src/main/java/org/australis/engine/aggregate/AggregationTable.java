@@ -15,21 +15,12 @@ import org.australis.engine.state.BucketState;
 import org.australis.engine.state.KeyTable;
 import org.australis.engine.state.RowSelection;
 import org.australis.engine.state.ScratchArrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one pane or window, and their accumulators. Its state batch (pane start, keys, state columns) is the
  * one format for PARTIAL output, sealed panes, forks and checkpoints.
- *
- * <p>Batches that are much smaller than the table are copied and added together later. The table leaves the CPU cache
- * between two batches, so adding each at once would cost a cache miss per row and accumulator.
  */
 final class AggregationTable implements BucketState {
-    /** Smaller tables span so few cache lines that a copy of the input costs more than it saves. */
-    private static final int MIN_DEFERRING_CAPACITY = 1024;
-
-    /** Per group of capacity. It limits the deferred rows to about the size of the table. */
-    private static final int DEFERRED_ROWS_PER_GROUP = 2;
 
     /** The objects and array headers of one accumulator. */
     private static final int ACCUMULATOR_OVERHEAD_BYTES = 80;
@@ -37,7 +28,7 @@ final class AggregationTable implements BucketState {
     private final Aggregation aggregation;
     private final KeyTable groups;
     private final Accumulator[] accumulators;
-    private @Nullable DeferredRows deferredRows;
+
     private int capacity;
     private long errorCount;
 
@@ -50,7 +41,6 @@ final class AggregationTable implements BucketState {
                 accumulators, index -> Accumulator.create(aggregation.states().get(index)));
     }
 
-    /** Returns the number of groups, which omits those of deferred rows until states or results have been built. */
     int getGroupCount() {
         return groups.size();
     }
@@ -62,34 +52,7 @@ final class AggregationTable implements BucketState {
 
     @Override
     public void addRows(Batch batch, RowSelection selection) {
-        if (aggregation.inputIsPartial()) {
-            updateGroups(batch, selection, true);
-        } else if (groups.capacity() < MIN_DEFERRING_CAPACITY
-                || selection.count() > groups.capacity() / 2
-                || batch.rowCount() > ScratchArrays.MAX_ROW_COUNT
-                || !aggregation.hasFixedWidthInput()) {
-            updateGroups(batch, selection, false);
-        } else {
-            deferRows(batch, selection);
-        }
-    }
-
-    private void deferRows(Batch batch, RowSelection selection) {
-        if (deferredRows == null || !deferredRows.hasRoomFor(selection)) {
-            accumulateDeferredRows();
-            int rowCapacity = DEFERRED_ROWS_PER_GROUP * groups.capacity();
-            if (deferredRows == null || deferredRows.getCapacity() < rowCapacity) {
-                deferredRows = new DeferredRows(batch, aggregation.inputColumns(), rowCapacity);
-            }
-        }
-        deferredRows.addRows(batch, selection);
-    }
-
-    private void accumulateDeferredRows() {
-        if (deferredRows != null) {
-            Batch rows = deferredRows.drainRows();
-            RowSelection.forEachBlock(rows.rowCount(), selection -> updateGroups(rows, selection, false));
-        }
+        updateGroups(batch, selection, aggregation.inputIsPartial());
     }
 
     private void updateGroups(Batch batch, RowSelection selection, boolean isState) {
@@ -114,7 +77,6 @@ final class AggregationTable implements BucketState {
         AggregationTable table = (AggregationTable) source;
         groups.shareText(table.groups);
         Accumulator[] exportedAccumulators = table.accumulators.clone();
-        table.accumulateDeferredRows();
         for (int index = 0; index < accumulators.length; index++) {
             if (table.accumulators[index] instanceof DistinctAccumulator distinctValues && distinctValues.holdsText()) {
                 exportedAccumulators[index] = accumulators[index];
@@ -135,7 +97,6 @@ final class AggregationTable implements BucketState {
     }
 
     Batch buildStates(long paneStart, long resultTime) {
-        accumulateDeferredRows();
         return buildStates(paneStart, resultTime, accumulators);
     }
 
@@ -149,7 +110,6 @@ final class AggregationTable implements BucketState {
 
     /** Returns one row per group: a constant column for each of {@code windowBounds}, the keys and the results. */
     Batch buildResults(long resultTime, long... windowBounds) {
-        accumulateDeferredRows();
         List<Column> columns = buildKeyColumns(windowBounds);
         long textBytes = 0;
         for (AggregateCall call : aggregation.calls()) {
@@ -164,7 +124,7 @@ final class AggregationTable implements BucketState {
 
     @Override
     public long estimateBytes() {
-        long total = groups.estimateBytes() + (deferredRows == null ? 0 : deferredRows.estimateBytes());
+        long total = groups.estimateBytes();
         for (Accumulator accumulator : accumulators) {
             total += accumulator.estimateBytes() + ACCUMULATOR_OVERHEAD_BYTES;
         }

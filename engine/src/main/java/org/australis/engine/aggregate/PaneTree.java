@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -84,6 +85,10 @@ final class PaneTree {
 
     long estimateBytes() {
         return totalBytes;
+    }
+
+    void visitImmutableParts(ObjLongConsumer<Object> visitor) {
+        levels.forEach(level -> level.blocks().values().forEach(block -> visitor.accept(block, block.length)));
     }
 
     /** Covers the non-empty panes of {@code [from, to)} with the largest blocks up to level {@code maxLevel}. */

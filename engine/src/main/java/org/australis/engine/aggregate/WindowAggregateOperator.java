@@ -2,6 +2,7 @@ package org.australis.engine.aggregate;
 
 import java.math.BigInteger;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -114,6 +115,11 @@ public final class WindowAggregateOperator implements Operator, SelectionReader 
     @Override
     public long estimateStateBytes() {
         return openPanes.estimateBytes() + sealedPanes.estimateBytes();
+    }
+
+    @Override
+    public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
+        sealedPanes.visitImmutableParts(visitor);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
@@ -217,8 +218,8 @@ public final class IntervalJoinOperator implements Operator {
     }
 
     @Override
-    public boolean sharesStateWithForks() {
-        return true;
+    public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
+        sides.forEach(side -> side.visitImmutableParts(visitor));
     }
 
     @Override

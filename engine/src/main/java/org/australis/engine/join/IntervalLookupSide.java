@@ -2,6 +2,7 @@ package org.australis.engine.join;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -54,5 +55,10 @@ final class IntervalLookupSide implements LookupSide {
     @Override
     public long estimateBytes() {
         return rows.estimateBytes();
+    }
+
+    @Override
+    public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
+        rows.visitImmutableParts(visitor);
     }
 }

@@ -3,6 +3,7 @@ package org.australis.engine.join;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -128,6 +129,10 @@ final class JoinSide {
 
     long estimateBytes() {
         return pendingBytes + chunkBytes;
+    }
+
+    void visitImmutableParts(ObjLongConsumer<Object> visitor) {
+        entries.forEach(entry -> visitor.accept(entry.chunk(), entry.chunk().estimateBytes()));
     }
 
     private void addChunks(Batch rows, long runId, int level) {

@@ -2,6 +2,7 @@ package org.australis.engine.join;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -86,8 +87,9 @@ public final class LookupJoinOperator implements Operator {
     }
 
     @Override
-    public boolean sharesStateWithForks() {
-        return true;
+    public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
+        leftRows.visitImmutableParts(visitor);
+        right.visitImmutableParts(visitor);
     }
 
     @Override

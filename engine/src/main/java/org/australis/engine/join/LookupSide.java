@@ -2,6 +2,7 @@ package org.australis.engine.join;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -26,4 +27,6 @@ interface LookupSide {
     void readState(WireReader reader);
 
     long estimateBytes();
+
+    void visitImmutableParts(ObjLongConsumer<Object> visitor);
 }

@@ -70,6 +70,10 @@ record VersionRun(Chunk versions, Chunk keyIndex) {
         return versions.estimateBytes() + keyIndex.estimateBytes();
     }
 
+    long estimateImmutableBytes() {
+        return estimateBytes() - (long) Long.BYTES * versions.getRowCount();
+    }
+
     private static List<Integer> listKeyIndexColumns(List<Integer> primaryKey) {
         return IntStream.range(0, primaryKey.size()).boxed().toList();
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
@@ -180,5 +181,11 @@ final class VersionTable implements LookupSide {
     @Override
     public long estimateBytes() {
         return pendingRows.estimateBytes() + runBytes;
+    }
+
+    @Override
+    public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
+        pendingRows.visitImmutableParts(visitor);
+        runs.forEach(run -> visitor.accept(run.keyIndex(), run.estimateImmutableBytes()));
     }
 }

@@ -1,6 +1,7 @@
 package org.australis.engine.operator;
 
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -17,13 +18,11 @@ public interface Operator {
     /** Advances to a boundary, which may be {@code Timestamps.END}. The cost must not grow with an idle gap. */
     void advance(long boundary, Consumer<Batch> output);
 
-    /** Returns an independent copy, which shares immutable state. */
+    /** Returns an independent copy, which shares immutable state. It modifies nothing, so several threads may call it at once. */
     Operator fork();
 
-    /** Returns whether a fork shares nearly all of the state, also after it has accepted more rows. */
-    default boolean sharesStateWithForks() {
-        return false;
-    }
+    /** Passes each large object that forks share to {@code visitor}, with its part of {@link #estimateStateBytes}. */
+    default void visitImmutableParts(ObjLongConsumer<Object> visitor) {}
 
     void writeState(WireWriter writer);
 

@@ -89,6 +89,11 @@ final class TopNTable implements BucketState {
         RowSelection.forEachBlock(state.rowCount(), selection -> addRows(state, selection));
     }
 
+    @Override
+    public void copyFrom(BucketState source) {
+        importState(((TopNTable) source).candidates.build());
+    }
+
     Batch buildResults(long resultTime) {
         compactCandidates();
         int rowCount = retained.rowCount();

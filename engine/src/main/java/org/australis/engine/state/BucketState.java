@@ -13,10 +13,8 @@ public interface BucketState {
     /** Merges a non-empty snapshot into this state. */
     void importState(Batch state);
 
-    /** Copies {@code source}, which has the same class, into this empty state. It may compact {@code source}. */
-    default void copyFrom(BucketState source) {
-        importState(source.exportState());
-    }
+    /** Copies {@code source}, which has the same class, into this empty state. It does not modify {@code source}. */
+    void copyFrom(BucketState source);
 
     long estimateBytes();
 }

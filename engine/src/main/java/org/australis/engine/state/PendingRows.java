@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.WireReader;
@@ -75,6 +76,10 @@ public final class PendingRows {
 
     public long estimateBytes() {
         return totalBytes;
+    }
+
+    public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
+        runs.forEach(run -> visitor.accept(run.batch(), run.estimateBytes()));
     }
 
     private void addRun(Run run) {

@@ -91,11 +91,7 @@ public final class TimeBuckets<S extends BucketState> {
 
     /** Copies the buckets of {@code source} into this empty instance. */
     public void copyFrom(TimeBuckets<S> source) {
-        source.buckets.forEach((start, state) -> {
-            source.totalBytes -= state.estimateBytes();
-            updateBucket(start, copy -> copy.copyFrom(state));
-            source.totalBytes += state.estimateBytes();
-        });
+        source.buckets.forEach((start, state) -> updateBucket(start, copy -> copy.copyFrom(state)));
     }
 
     public void writeState(WireWriter writer) {

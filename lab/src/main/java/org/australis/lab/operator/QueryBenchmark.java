@@ -6,8 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -70,7 +68,8 @@ public final class QueryBenchmark {
                 }
             });
             if (!runs.isEmpty()) {
-                families.add(new FamilyRun(family.name().toLowerCase(Locale.ROOT), Selection.uniteSelections(selections), runs));
+                families.add(new FamilyRun(
+                        family.name().toLowerCase(Locale.ROOT), Selection.uniteSelections(selections), runs));
             }
         }
     }
@@ -99,14 +98,15 @@ public final class QueryBenchmark {
                 statement.options().plannerOptions());
     }
 
-
     private void runPhase(String title, int firstTick, int endTick) {
         Map<String, QueryRun.Usage> usages = new LinkedHashMap<>();
         for (int tick = firstTick; tick < endTick; tick += stepTickCount) {
             long from = traffic.getTickStart(tick);
             long to = traffic.getTickStart((long) tick + stepTickCount);
             List<Batch> detections = generateDetectionsByRegion(tick);
-            Batch notices = Batch.concatenate(IntStream.range(tick, tick + stepTickCount).mapToObj(traffic::generateNotices).toList());
+            Batch notices = Batch.concatenate(IntStream.range(tick, tick + stepTickCount)
+                    .mapToObj(traffic::generateNotices)
+                    .toList());
             for (FamilyRun family : families) {
                 QueryRun.Usage usage = usages.computeIfAbsent(family.name(), _ -> new QueryRun.Usage());
                 List<Batch> input = detections.stream()
@@ -114,14 +114,29 @@ public final class QueryBenchmark {
                         .map(rows -> family.selection().restoreColumns(rows, TrafficSchemas.DETECTIONS))
                         .toList();
                 family.runs().forEach(run -> run.runStep(input, notices, from, to, usage));
-                usage.maxStateBytes = Math.max(usage.maxStateBytes, family.runs().stream().mapToLong(QueryRun::estimateStateBytes).sum());
+                usage.maxStateBytes = Math.max(
+                        usage.maxStateBytes,
+                        family.runs().stream()
+                                .mapToLong(QueryRun::estimateStateBytes)
+                                .sum());
             }
         }
         double seconds = (double) (endTick - firstTick) / SkyWatchTraffic.TICKS_PER_SECOND;
-        System.out.printf(Locale.ROOT, "%-18s %10s %10s %15s %10s %14s%n", title, "scan ms/s", "stage ms/s", "allocated MB/s", "state MiB", "result rows/s");
+        System.out.printf(
+                Locale.ROOT,
+                "%-18s %10s %10s %15s %10s %14s%n",
+                title,
+                "scan ms/s",
+                "stage ms/s",
+                "allocated MB/s",
+                "state MiB",
+                "result rows/s");
         usages.forEach((name, usage) -> printTotals(name, List.of(usage), seconds));
         printTotals("total", usages.values(), seconds);
-        System.out.printf(Locale.ROOT, "digest of the results: %016x%n%n", usages.values().stream().mapToLong(usage -> usage.resultDigest).sum());
+        System.out.printf(
+                Locale.ROOT,
+                "digest of the results: %016x%n%n",
+                usages.values().stream().mapToLong(usage -> usage.resultDigest).sum());
     }
 
     private List<Batch> generateDetectionsByRegion(int firstTick) {
@@ -139,7 +154,8 @@ public final class QueryBenchmark {
     }
 
     private static void printTotals(String name, Collection<QueryRun.Usage> usages, double seconds) {
-        ToDoubleFunction<ToLongFunction<QueryRun.Usage>> computeTotal = getCount -> (double) usages.stream().mapToLong(getCount).sum();
+        ToDoubleFunction<ToLongFunction<QueryRun.Usage>> computeTotal =
+                getCount -> (double) usages.stream().mapToLong(getCount).sum();
         System.out.printf(
                 Locale.ROOT,
                 "%-18s %10.1f %10.1f %15.1f %10.1f %14.0f%n",

@@ -45,7 +45,8 @@ final class QueryRun {
         this.query = query;
         this.plan = plan;
         for (int index = 0; index < plan.scans().size(); index++) {
-            scans.add(PipelineCompiler.compile(plan.scans().get(index).root(), options).create());
+            scans.add(PipelineCompiler.compile(plan.scans().get(index).root(), options)
+                    .create());
         }
         for (QueryPlan.Stage stage : plan.stages()) {
             stages.add(PipelineCompiler.compile(stage.root(), options).create());
@@ -53,7 +54,9 @@ final class QueryRun {
     }
 
     long estimateStateBytes() {
-        return Stream.concat(scans.stream(), stages.stream()).mapToLong(Pipeline::estimateStateBytes).sum();
+        return Stream.concat(scans.stream(), stages.stream())
+                .mapToLong(Pipeline::estimateStateBytes)
+                .sum();
     }
 
     /** Runs the query on the rows of {@code [from, to)}. */
@@ -68,7 +71,11 @@ final class QueryRun {
             boolean readsNotices = plan.scans().get(index).table().equals(SkyWatchWorkload.NOTICES_TABLE);
             outputs.put(
                     new QueryPlan.StageInput(true, index),
-                    runPipeline(scans.get(index), readsNotices ? List.of(new PortBatch(0, notices)) : detections, from, to));
+                    runPipeline(
+                            scans.get(index),
+                            readsNotices ? List.of(new PortBatch(0, notices)) : detections,
+                            from,
+                            to));
         }
         long scanEndNanos = THREADS.getCurrentThreadCpuTime();
         for (int index = 0; index < stages.size(); index++) {
