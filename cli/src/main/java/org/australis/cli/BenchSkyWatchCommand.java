@@ -24,6 +24,7 @@ import org.australis.lab.skywatch.run.RegionLoad;
 import org.australis.lab.skywatch.run.RunListener;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.Scenario;
+import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
 import org.australis.runtime.ClusterDirectory;
@@ -51,11 +52,20 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             paramLabel = "NAME",
             description =
                     "healthy (the default), lossy, crashes, restarts, rolling-restart, restart-all, region-split, half-split,"
-                            + " storm, uplink, disk-stall, cpu-throttle or hot-key.")
+                            + " storm, uplink, disk-stall, cpu-throttle, hot-key or burst.")
     String scenarioName = "healthy";
 
     @Mixin
     WorkloadOptions workload = new WorkloadOptions();
+
+    @Option(names = "--streams-per-site", paramLabel = "N", description = "Default: 50, or 3000 streams in 12 regions.")
+    int streamsPerSite = SkyWatchTraffic.BEAMS_PER_SITE;
+
+    @Option(
+            names = "--burst-rate",
+            paramLabel = "N",
+            description = "For scenario burst: tuples per second during the fault, twice the cluster's highest rate.")
+    int burstRate;
 
     @Option(names = "--nodes-per-region", paramLabel = "M", description = "Default: 25.")
     int nodesPerRegion = 25;
@@ -92,7 +102,7 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             converter = Converters.SecondsConverter.class,
             description =
                     "The load after the warm-up. Default: 10m for an outage, 2m for crashes, 30s for disk-stall and"
-                            + " cpu-throttle, 10s for hot-key, 5s for restart-all, otherwise 1m.")
+                            + " cpu-throttle, 15s for burst, 10s for hot-key, 5s for restart-all, otherwise 1m.")
     @Nullable
     Duration faultDuration;
 
@@ -308,8 +318,10 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 scenario,
                 workload.seed,
                 workload.rate,
+                burstRate,
+                streamsPerSite,
                 processOptions.createClusterOptions(regionCount, regionNodeCount, WanProfile.RING),
-                SkyWatchWorkload.listQueries(regionCount, workload.queryPattern).stream()
+                SkyWatchWorkload.listQueries(regionCount, workload.queryPattern, workload.queryCount).stream()
                         .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))
                         .toList(),
                 ramp,

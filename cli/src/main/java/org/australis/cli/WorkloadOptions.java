@@ -23,7 +23,13 @@ final class WorkloadOptions {
             description = "Run only the queries whose name contains a match, such as 'beam_health|_00'.")
     Pattern queryPattern = Pattern.compile("");
 
+    @Option(
+            names = "--query-count",
+            paramLabel = "N",
+            description = "A multiple of 200. Further queries differ from the first 200 in constants. Default: 200.")
+    int queryCount = SkyWatchWorkload.FULL_QUERY_COUNT;
+
     List<SkyWatchQuery> listQueries() {
-        return SkyWatchWorkload.listQueries(regionCount, queryPattern);
+        return SkyWatchWorkload.listQueries(regionCount, queryPattern, queryCount);
     }
 }

@@ -10,6 +10,7 @@ import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.report.BenchmarkReport;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.Scenario;
+import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,8 @@ class SimulatedSkyWatchTest {
                 scenario,
                 1,
                 3000,
+                0,
+                SkyWatchTraffic.BEAMS_PER_SITE,
                 new LocalClusterOptions(REGION_COUNT, 2, WanProfile.RING),
                 SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("_00|alert_01")).stream()
                         .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))

@@ -12,6 +12,7 @@ import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.SkyWatchBenchmark;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.Scenario;
+import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
 import org.australis.runtime.Directories;
@@ -45,6 +46,8 @@ public final class Demo {
                 Scenario.REGION_SPLIT,
                 seed,
                 RATE,
+                0,
+                SkyWatchTraffic.BEAMS_PER_SITE,
                 cluster,
                 SkyWatchWorkload.listQueries(REGION_COUNT, QUERY_NAMES),
                 Duration.ZERO,

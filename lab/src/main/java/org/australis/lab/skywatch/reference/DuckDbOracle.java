@@ -28,7 +28,7 @@ final class DuckDbOracle implements AutoCloseable {
     DuckDbOracle(SkyWatchInput input, List<SkyWatchQuery> queries, long chunkDuration, Path spillDirectory)
             throws SQLException {
         this.input = input;
-        database = new OracleDatabase(input, spillDirectory);
+        database = new OracleDatabase(input, queries, spillDirectory);
         try {
             // The longest slices start first, so that the short ones fill the idle cores at the end of a chunk.
             materializeViews(

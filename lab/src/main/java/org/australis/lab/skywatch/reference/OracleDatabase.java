@@ -59,7 +59,7 @@ final class OracleDatabase implements AutoCloseable {
     private final DuckDBConnection database;
 
     /** Loads all tables but {@code detections}. DuckDB writes to {@code spillDirectory} what does not fit in memory. */
-    OracleDatabase(SkyWatchInput input, Path spillDirectory) throws SQLException {
+    OracleDatabase(SkyWatchInput input, List<SkyWatchQuery> queries, Path spillDirectory) throws SQLException {
         this.input = input;
         Properties settings = new Properties();
         settings.setProperty("autoinstall_known_extensions", "false");
@@ -75,7 +75,7 @@ final class OracleDatabase implements AutoCloseable {
             executeSql("SET max_temp_directory_size = '16GB'");
             DuckDbLoader.loadSmallTables(database, input);
             loadDetections(new Span(0, 0));
-            executeSql(DEFINITIONS + SkyWatchWorkload.readOracleSql());
+            executeSql(DEFINITIONS + SkyWatchWorkload.readOracleSql(queries));
         } catch (RuntimeException exception) {
             database.close();
             throw exception;

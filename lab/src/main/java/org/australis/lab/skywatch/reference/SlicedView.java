@@ -28,7 +28,7 @@ record SlicedView(
 
     /** Captures the window size in seconds and the threshold of a {@code beam_health} query. */
     private static final Pattern PEAK_CONDITION =
-            Pattern.compile("(?s)INTERVAL '(\\d+)' SECOND\\)\\).*HAVING MAX\\(snr\\) > (\\d+);");
+            Pattern.compile("(?s)INTERVAL '(\\d+)' SECOND\\)\\).*HAVING MAX\\(snr\\) > ([\\d.]+);");
 
     /** Each lookback is the longest of the query's family. {@code chunkDuration} is the longest possible slice. */
     static SlicedView selectView(SkyWatchQuery query, long chunkDuration) {

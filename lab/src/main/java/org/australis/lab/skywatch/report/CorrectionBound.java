@@ -12,6 +12,9 @@ final class CorrectionBound {
     private static final double BACKLOG_WORK_ALLOWANCE = 1.3;
     private static final double FIXED_OVERLOAD_SECONDS = 5;
 
+    /** A burst is this multiple of the capacity, so half of it is backlog. */
+    private static final double BURST_OVERLOAD_FACTOR = 2;
+
     /** The size of the values of one detection. */
     private static final int TUPLE_BYTES = 60;
 
@@ -34,6 +37,9 @@ final class CorrectionBound {
         double seconds = switch (run.options().scenario()) {
             case CPU_THROTTLE -> addOverloadFigures(run, 1 - Scenario.THROTTLED_CPU_SHARE, report);
             case HOT_KEY -> addOverloadFigures(run, SkyWatchTraffic.HOT_KEY_RATE_SHARE, report);
+            case BURST ->
+                addOverloadFigures(
+                        run, (double) run.options().burstRate() / run.options().rate() / BURST_OVERLOAD_FACTOR, report);
             case DISK_STALL -> Math.min(addOverloadFigures(run, 1, report), computeOutageBoundSeconds(run));
             default -> computeOutageBoundSeconds(run);
         };

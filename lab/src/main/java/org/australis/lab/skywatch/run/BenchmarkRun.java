@@ -136,8 +136,8 @@ public final class BenchmarkRun {
                 stall.setStalled(false);
             }
             case CPU_THROTTLE -> throttleNodes(healthyCores * Scenario.THROTTLED_CPU_SHARE);
-            // The hot key is part of the traffic.
-            case HOT_KEY ->
+            // The hot key and the burst are part of the traffic.
+            case HOT_KEY, BURST ->
                 harness.loadUntil(startTime + options.faultDuration().toNanos());
             default -> outage = NetworkFaults.runOutage(cluster, options, clock, listener);
         }

@@ -69,7 +69,7 @@ final class Harness implements AutoCloseable {
         client.loadReferenceTable(
                 SkyWatchWorkload.KNOWN_SOURCES_TABLE, options.createTraffic(0).getKnownSources());
         client.executeSql(IntStream.range(0, options.cluster().regionCount())
-                .mapToObj(SkyWatchWorkload::formatStreamSql)
+                .mapToObj(region -> SkyWatchWorkload.formatStreamSql(region, options.beamsPerSite()))
                 .collect(Collectors.joining("\n")));
         client.executeSql(options.queries().stream().map(SkyWatchQuery::sql).collect(Collectors.joining("\n")));
     }
@@ -80,7 +80,7 @@ final class Harness implements AutoCloseable {
                         SkyWatchWorkload.DETECTIONS_TABLE, SkyWatchWorkload.NOTICES_TABLE)
                 .collect(Collectors.toMap(Function.identity(), client::describeTable));
         if (part.isFirst()) {
-            load.connectRegions(directory, regionIndexes, tables);
+            load.connectRegions(directory, regionIndexes, tables, options.beamsPerSite());
         }
         for (int regionIndex : regionIndexes) {
             subscribers.subscribeRegion(

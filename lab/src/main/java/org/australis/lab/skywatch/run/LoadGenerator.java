@@ -65,7 +65,11 @@ final class LoadGenerator implements AutoCloseable {
     }
 
     /** Opens the sources of the regions, whose streams must exist. Each takes several round trips, so the regions run concurrently. */
-    void connectRegions(ClusterDirectory directory, List<Integer> regionIndexes, Map<String, TableDescription> tables) {
+    void connectRegions(
+            ClusterDirectory directory,
+            List<Integer> regionIndexes,
+            Map<String, TableDescription> tables,
+            int beamsPerSite) {
         for (int regionIndex : regionIndexes) {
             clients.add(
                     AustralisClient.connect(directory, LocalClusterOptions.formatRegionName(regionIndex), CLIENT_NAME));
@@ -74,16 +78,16 @@ final class LoadGenerator implements AutoCloseable {
                 .boxed()
                 .gather(Gatherers.mapConcurrent(
                         regionIndexes.size(),
-                        index -> openSources(clients.get(index), regionIndexes.get(index), tables)))
+                        index -> openSources(clients.get(index), regionIndexes.get(index), tables, beamsPerSite)))
                 .forEachOrdered(sourcesByRegion::add);
     }
 
     private static List<SiteSource> openSources(
-            AustralisClient client, int regionIndex, Map<String, TableDescription> tables) {
+            AustralisClient client, int regionIndex, Map<String, TableDescription> tables, int beamsPerSite) {
         List<SiteSource> sources = new ArrayList<>();
         for (int site : SkyWatchWorkload.listSites(regionIndex)) {
             TableDescription table = Objects.requireNonNull(tables.get(SkyWatchWorkload.DETECTIONS_TABLE));
-            sources.add(openSource(client, table, site, SkyWatchWorkload.listStreamNames(site)));
+            sources.add(openSource(client, table, site, SkyWatchWorkload.listStreamNames(site, beamsPerSite)));
         }
         if (regionIndex == SkyWatchWorkload.NOTICE_REGION_INDEX) {
             TableDescription table = Objects.requireNonNull(tables.get(SkyWatchWorkload.NOTICES_TABLE));

@@ -6,6 +6,7 @@ import org.australis.core.AustralisException;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
+import org.australis.lab.skywatch.traffic.SkyWatchTraffic.TickRange;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a run.
  *
  * @param rate detections per second of all sites together
+ * @param burstRate the rate during the fault of {@link Scenario#BURST}
+ * @param beamsPerSite the number of streams of each site
  * @param ramp how long the rate takes to rise from zero
  * @param warmup the full load between the ramp and the fault
  * @param restartNodes the nodes of {@link Scenario#RESTARTS}, or none for one node of each role
@@ -24,6 +27,8 @@ public record RunOptions(
         Scenario scenario,
         long seed,
         int rate,
+        int burstRate,
+        int beamsPerSite,
         LocalClusterOptions cluster,
         List<SkyWatchQuery> queries,
         Duration ramp,
@@ -34,10 +39,19 @@ public record RunOptions(
         @Nullable Duration retention) {
     private static final int MAX_RATE = 20_000_000;
     private static final int IN_FLIGHT_TICKS = 2;
+    private static final int MAX_BEAMS_PER_SITE = 1000;
 
     public RunOptions {
         if (rate < 1 || rate > MAX_RATE) {
             throw AustralisException.invalid("the rate " + rate + " is not between 1 and " + MAX_RATE + " tuples/s");
+        }
+        if (scenario == Scenario.BURST && (burstRate <= rate || burstRate > MAX_RATE)) {
+            throw AustralisException.invalid("scenario burst needs a burst rate above the rate " + rate + " and up to "
+                    + MAX_RATE + " tuples/s, but got " + burstRate);
+        }
+        if (beamsPerSite < 1 || beamsPerSite > MAX_BEAMS_PER_SITE) {
+            throw AustralisException.invalid(
+                    "the number of streams per site, " + beamsPerSite + ", is not between 1 and " + MAX_BEAMS_PER_SITE);
         }
         if (scenario.splitsRegions() && cluster.regionCount() < 2) {
             throw AustralisException.invalid("scenario " + scenario.formatName() + " needs at least 2 regions");
@@ -70,15 +84,19 @@ public record RunOptions(
 
     public SkyWatchTraffic createTraffic(long startTime) {
         long faultTick = ramp.plus(warmup).toNanos() / SkyWatchTraffic.TICK_DURATION;
-        long hotKeyTickCount =
-                scenario == Scenario.HOT_KEY ? faultDuration.toNanos() / SkyWatchTraffic.TICK_DURATION : 0;
+        TickRange faultTicks =
+                new TickRange(faultTick, faultTick + faultDuration.toNanos() / SkyWatchTraffic.TICK_DURATION);
         return new SkyWatchTraffic(
                 seed,
                 rate,
                 cluster.regionCount() * SkyWatchTraffic.SITES_PER_REGION,
+                beamsPerSite,
                 startTime,
                 new SkyWatchTraffic.Schedule(
-                        ramp.toNanos() / SkyWatchTraffic.TICK_DURATION, faultTick, faultTick + hotKeyTickCount));
+                        ramp.toNanos() / SkyWatchTraffic.TICK_DURATION,
+                        scenario == Scenario.HOT_KEY ? faultTicks : TickRange.EMPTY,
+                        scenario == Scenario.BURST ? faultTicks : TickRange.EMPTY,
+                        burstRate));
     }
 
     /** Returns the scenario's outage at the given times. */

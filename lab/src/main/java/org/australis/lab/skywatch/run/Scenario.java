@@ -41,7 +41,9 @@ public enum Scenario {
     /** The nodes get {@link #THROTTLED_CPU_SHARE} of the CPU time that they used during the warm-up. */
     CPU_THROTTLE(30),
     /** One site adds bright detections on one sky cell. */
-    HOT_KEY(10);
+    HOT_KEY(10),
+    /** Every site sends more, at the burst rate. */
+    BURST(15);
 
     public static final double THROTTLED_CPU_SHARE = 0.25;
 
@@ -83,6 +85,7 @@ public enum Scenario {
     /** Returns whether the fault can deny {@code query} the CPU time that timely rows need. */
     public boolean overloadsQuery(SkyWatchQuery query, SkyWatchTraffic traffic) {
         return this == CPU_THROTTLE
+                || this == BURST
                 || (this == HOT_KEY
                         && query.family().joinsStreams()
                         && query.regionIndexes().contains(traffic.getHotKeySite() / SkyWatchTraffic.SITES_PER_REGION));
@@ -128,6 +131,6 @@ public enum Scenario {
     }
 
     public boolean isOverload() {
-        return this == DISK_STALL || this == CPU_THROTTLE || this == HOT_KEY;
+        return this == DISK_STALL || this == CPU_THROTTLE || this == HOT_KEY || this == BURST;
     }
 }

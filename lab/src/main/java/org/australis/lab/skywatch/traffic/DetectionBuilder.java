@@ -8,10 +8,12 @@ import org.australis.core.batch.BatchBuilder;
 final class DetectionBuilder {
     private final BatchBuilder builder;
     private final int site;
+    private final int firstStream;
 
-    DetectionBuilder(int site, int initialCapacity) {
+    DetectionBuilder(int site, int beamsPerSite, int initialCapacity) {
         this.builder = new BatchBuilder(TrafficSchemas.DETECTIONS, initialCapacity);
         this.site = site;
+        firstStream = site * beamsPerSite;
     }
 
     /** Appends a detection at a random position in {@code cell}. */
@@ -23,7 +25,7 @@ final class DetectionBuilder {
 
     void appendRow(long time, int beam, int cell, double ra, double declination, double dm, double snr, double width) {
         builder.getColumn(0).appendLong(time);
-        builder.getColumn(1).appendInt(site * SkyWatchTraffic.BEAMS_PER_SITE + beam);
+        builder.getColumn(1).appendInt(firstStream + beam);
         builder.getColumn(2).appendInt(site);
         builder.getColumn(3).appendInt(cell);
         builder.getColumn(4).appendDouble(ra);

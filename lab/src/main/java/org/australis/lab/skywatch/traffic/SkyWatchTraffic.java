@@ -58,9 +58,24 @@ public final class SkyWatchTraffic {
      * The changes of the load during a run.
      *
      * @param rampTickCount the number of ticks in which the noise and the storms grow quadratically to the full rate
-     * @param firstHotKeyTick the start of the ticks {@code [firstHotKeyTick, endHotKeyTick)} that have the hot key
+     * @param hotKeyTicks the ticks that have the hot key
+     * @param burstTicks the ticks in which all sites together send {@code burstRate} detections per second
      */
-    public record Schedule(long rampTickCount, long firstHotKeyTick, long endHotKeyTick) {}
+    public record Schedule(long rampTickCount, TickRange hotKeyTicks, TickRange burstTicks, int burstRate) {
+        /** Creates a schedule without a burst. */
+        public Schedule(long rampTickCount, long firstHotKeyTick, long endHotKeyTick) {
+            this(rampTickCount, new TickRange(firstHotKeyTick, endHotKeyTick), TickRange.EMPTY, 0);
+        }
+    }
+
+    /** The ticks {@code [firstTick, endTick)}. */
+    public record TickRange(long firstTick, long endTick) {
+        public static final TickRange EMPTY = new TickRange(0, 0);
+
+        boolean containsTick(long tick) {
+            return tick >= firstTick && tick < endTick;
+        }
+    }
 
     /** One burst. {@code seed} determines the sites that detect it, and their rows. */
     private record Transient(long time, int cell, double dm, long seed) {}
@@ -73,7 +88,8 @@ public final class SkyWatchTraffic {
     private final int siteCount;
     private final long startTime;
     private final ZipfDistribution cellRanks = new ZipfDistribution(Distributions.CELL_COUNT, 1.0);
-    private final ZipfDistribution beamRanks = new ZipfDistribution(BEAMS_PER_SITE, 0.7);
+    private final ZipfDistribution beamRanks;
+    private final int beamsPerSite;
     private final int[] cellsByRank;
     private final int[] beamsByRank;
     private final double[] siteShares;
@@ -94,6 +110,11 @@ public final class SkyWatchTraffic {
 
     /** Creates a generator whose load follows {@code schedule}. */
     public SkyWatchTraffic(long seed, int rate, int siteCount, long startTime, Schedule schedule) {
+        this(seed, rate, siteCount, BEAMS_PER_SITE, startTime, schedule);
+    }
+
+    /** Creates a generator whose sites each divide their rows among {@code beamsPerSite} streams. */
+    public SkyWatchTraffic(long seed, int rate, int siteCount, int beamsPerSite, long startTime, Schedule schedule) {
         if (rate < 0 || siteCount < 1 || startTime % Timestamps.MICROSECOND != 0) {
             throw AustralisException.invalid("traffic needs rate >= 0, siteCount >= 1 and a startTime in whole "
                     + "microseconds, but got rate " + rate + ", siteCount " + siteCount + ", startTime " + startTime);
@@ -103,9 +124,11 @@ public final class SkyWatchTraffic {
         this.schedule = schedule;
         this.siteCount = siteCount;
         this.startTime = startTime;
+        this.beamsPerSite = beamsPerSite;
+        beamRanks = new ZipfDistribution(beamsPerSite, 0.7);
         SplittableRandom random = createRandom(Sequence.CONSTANTS, 0, 0);
         cellsByRank = Distributions.drawPermutation(random, Distributions.CELL_COUNT);
-        beamsByRank = Distributions.drawPermutation(random, BEAMS_PER_SITE);
+        beamsByRank = Distributions.drawPermutation(random, beamsPerSite);
         knownSources = drawKnownSources(random);
         SplittableRandom keyRandom = createRandom(Sequence.HOT_KEY, 0, 0);
         hotKeySite = keyRandom.nextInt(siteCount);
@@ -139,7 +162,7 @@ public final class SkyWatchTraffic {
         SplittableRandom random = createRandom(Sequence.NOISE, site, tick);
         int noiseCount = Distributions.drawPoisson(
                 random, computeRate(tick) * NOISE_RATE_SHARE * siteShares[site] / TICKS_PER_SECOND);
-        DetectionBuilder builder = new DetectionBuilder(site, noiseCount + 2);
+        DetectionBuilder builder = new DetectionBuilder(site, beamsPerSite, noiseCount + 2);
         for (int row = 0; row < noiseCount; row++) {
             builder.appendInCell(
                     random,
@@ -188,6 +211,9 @@ public final class SkyWatchTraffic {
     }
 
     private double computeRate(long tick) {
+        if (schedule.burstTicks().containsTick(tick)) {
+            return schedule.burstRate();
+        }
         long rampTickCount = schedule.rampTickCount();
         return tick >= rampTickCount ? rate : rate * Math.pow((tick + 1.0) / rampTickCount, 2);
     }
@@ -203,7 +229,7 @@ public final class SkyWatchTraffic {
             return;
         }
         int[] cells = stormRandom.ints(3, 0, Distributions.CELL_COUNT).toArray();
-        int[] beams = Distributions.drawPermutation(stormRandom, BEAMS_PER_SITE);
+        int[] beams = Distributions.drawPermutation(stormRandom, beamsPerSite);
         SplittableRandom random = createRandom(Sequence.STORM_ROWS, site, tick);
         int rowCount = Distributions.drawPoisson(random, computeRate(tick) * STORM_RATE_SHARE / TICKS_PER_SECOND);
         for (int row = 0; row < rowCount; row++) {
@@ -219,7 +245,7 @@ public final class SkyWatchTraffic {
 
     /** Appends rows as bright as interference on one sky cell of one site. Their DM is uniform, so few filters drop them. */
     private void appendHotKey(DetectionBuilder builder, int site, long tick) {
-        if (site != hotKeySite || tick < schedule.firstHotKeyTick() || tick >= schedule.endHotKeyTick()) {
+        if (site != hotKeySite || !schedule.hotKeyTicks().containsTick(tick)) {
             return;
         }
         SplittableRandom random = createRandom(Sequence.HOT_KEY_ROWS, site, tick);
@@ -273,7 +299,7 @@ public final class SkyWatchTraffic {
         if (siteRank < detectingSiteCount && time >= getTickStart(tick) && time < getTickStart(tick + 1)) {
             builder.appendRow(
                     time,
-                    siteRandom.nextInt(BEAMS_PER_SITE),
+                    siteRandom.nextInt(beamsPerSite),
                     burst.cell(),
                     Distributions.drawRightAscension(burstRandom, burst.cell()),
                     Distributions.drawDeclination(burstRandom, burst.cell()),

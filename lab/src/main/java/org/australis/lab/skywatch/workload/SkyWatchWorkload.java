@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the SQL resources, which {@code lab/scripts/generate_queries.py} writes, and names the streams. */
 public final class SkyWatchWorkload {
     public static final int FULL_REGION_COUNT = 12;
+    public static final int FULL_QUERY_COUNT = 200;
     public static final String DETECTIONS_TABLE = "detections";
     public static final String NOTICES_TABLE = "notices";
     public static final String KNOWN_SOURCES_TABLE = "known_sources";
@@ -44,17 +45,32 @@ public final class SkyWatchWorkload {
                 : sql.replace("WITH (", "WITH (retention = '" + Durations.formatDuration(retention.toNanos()) + "', ");
     }
 
-    /** Returns DuckDB statements that create one view per query. */
-    public static String readOracleSql() {
-        return readResource("oracle.sql");
+    /** Returns DuckDB statements that create a view for at least each of {@code queries}. */
+    public static String readOracleSql(List<SkyWatchQuery> queries) {
+        int lastVariant = queries.stream()
+                .mapToInt(query -> QueryVariants.parseVariant(query.name()))
+                .max()
+                .orElse(0);
+        return QueryVariants.expandScript(readResource("oracle.sql"), lastVariant + 1);
     }
 
     /** Returns the queries that read one of the first {@code regionCount} regions and whose name contains a match. */
     public static List<SkyWatchQuery> listQueries(int regionCount, Pattern namePattern) {
+        return listQueries(regionCount, namePattern, FULL_QUERY_COUNT);
+    }
+
+    /** Like {@link #listQueries(int, Pattern)}, from {@code queryCount} queries. Those beyond the first 200 differ in constants. */
+    public static List<SkyWatchQuery> listQueries(int regionCount, Pattern namePattern, int queryCount) {
+        int variantCount = queryCount / FULL_QUERY_COUNT;
+        if (queryCount % FULL_QUERY_COUNT != 0 || variantCount < 1 || variantCount > QueryVariants.MAX_VARIANT_COUNT) {
+            throw AustralisException.invalid("the query count " + queryCount + " is not a multiple of "
+                    + FULL_QUERY_COUNT + " between that and " + FULL_QUERY_COUNT * QueryVariants.MAX_VARIANT_COUNT);
+        }
         List<SkyWatchQuery> queries = new ArrayList<>();
         StringBuilder sql = new StringBuilder();
         // Each query follows its own views, and an empty line separates statements.
-        for (String statement : readResource("queries.sql").split("\n\n", -1)) {
+        for (String statement : QueryVariants.expandScript(readResource("queries.sql"), variantCount)
+                .split("\n\n", -1)) {
             sql.append(statement).append('\n');
             Matcher header = QUERY_HEADER.matcher(statement);
             if (header.lookingAt()) {
@@ -125,18 +141,25 @@ public final class SkyWatchWorkload {
     }
 
     public static List<String> listStreamNames(int site) {
-        int firstStream = site * SkyWatchTraffic.BEAMS_PER_SITE;
-        return IntStream.range(firstStream, firstStream + SkyWatchTraffic.BEAMS_PER_SITE)
+        return listStreamNames(site, SkyWatchTraffic.BEAMS_PER_SITE);
+    }
+
+    public static List<String> listStreamNames(int site, int beamsPerSite) {
+        return IntStream.range(site * beamsPerSite, (site + 1) * beamsPerSite)
                 .mapToObj(Integer::toString)
                 .toList();
     }
 
     /** Returns the statements that create the streams of one region. */
     public static String formatStreamSql(int regionIndex) {
+        return formatStreamSql(regionIndex, SkyWatchTraffic.BEAMS_PER_SITE);
+    }
+
+    public static String formatStreamSql(int regionIndex, int beamsPerSite) {
         String region = LocalClusterOptions.formatRegionName(regionIndex);
         StringBuilder sql = new StringBuilder();
         for (int site : listSites(regionIndex)) {
-            for (String stream : listStreamNames(site)) {
+            for (String stream : listStreamNames(site, beamsPerSite)) {
                 sql.append("CREATE STREAM '%s' INTO %s WITH (region = '%s', site = '%s');\n"
                         .formatted(stream, DETECTIONS_TABLE, region, site));
             }

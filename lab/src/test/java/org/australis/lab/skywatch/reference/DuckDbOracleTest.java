@@ -65,7 +65,7 @@ class DuckDbOracleTest {
     @Test
     void equalsTheUnslicedEvaluation() throws SQLException {
         assertThat(QUERIES).extracting(SkyWatchQuery::family).contains(QueryFamily.values());
-        try (OracleDatabase database = new OracleDatabase(INPUT, spillDirectory)) {
+        try (OracleDatabase database = new OracleDatabase(INPUT, QUERIES, spillDirectory)) {
             database.loadDetections(new Span(INPUT.getStartTime(), INPUT.getEndTime()));
             List<Optional<String>> differences = ParallelTasks.mapInParallel(QUERIES, query -> {
                 QueryResult sliced = Objects.requireNonNull(slicedResults.get(query));

@@ -43,6 +43,21 @@ class OracleCheckTest {
     }
 
     @Test
+    void findsVariantsDistinctAndEqualToTheOracle() throws SQLException {
+        assertThat(SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile(""), 2000).stream()
+                        .map(query -> query.sql().replace(query.name(), "")))
+                .hasSize(2000)
+                .doesNotHaveDuplicates();
+
+        List<SkyWatchQuery> queries = SkyWatchWorkload.listQueries(2, Pattern.compile("_100"), 400);
+        SkyWatchInput input = SkyWatchInput.createOffline(SEED, 5_000, 2, DURATION);
+        assertThat(queries).hasSize(QueryFamily.values().length);
+        assertThat(OracleCheck.findDifferences(
+                        input, queries, ReferenceResults.computeComplete(input, queries), spillDirectory))
+                .isEmpty();
+    }
+
+    @Test
     void reportsResultsOfOtherInput() throws SQLException {
         List<SkyWatchQuery> queries = SkyWatchWorkload.listQueries(2, Pattern.compile("brightest_00"));
         Duration duration = Duration.ofSeconds(2);

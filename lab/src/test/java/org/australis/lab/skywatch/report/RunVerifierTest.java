@@ -33,6 +33,7 @@ import org.australis.lab.skywatch.run.ResourceSample;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.RunRecord;
 import org.australis.lab.skywatch.run.Scenario;
+import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
@@ -258,6 +259,8 @@ class RunVerifierTest {
                 scenario,
                 1,
                 2000,
+                0,
+                SkyWatchTraffic.BEAMS_PER_SITE,
                 cluster,
                 List.of(query),
                 Duration.ZERO,

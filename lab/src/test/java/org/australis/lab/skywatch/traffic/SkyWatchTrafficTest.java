@@ -52,6 +52,30 @@ class SkyWatchTrafficTest {
     }
 
     @Test
+    void burstRaisesTheRateInItsTicksOnly() {
+        SkyWatchTraffic.Schedule schedule = new SkyWatchTraffic.Schedule(
+                0, SkyWatchTraffic.TickRange.EMPTY, new SkyWatchTraffic.TickRange(5, 10), 120_000);
+        SkyWatchTraffic traffic = new SkyWatchTraffic(1, 40_000, 60, START, schedule);
+        int normalRowCount = traffic.generateAllDetections(0, 5).rowCount();
+
+        assertThat(traffic.generateAllDetections(5, 10).rowCount()).isCloseTo(3 * normalRowCount, withinPercentage(5));
+        assertThat(traffic.generateAllDetections(10, 15).rowCount()).isCloseTo(normalRowCount, withinPercentage(5));
+    }
+
+    @Test
+    void siteUsesAllOfItsStreams() {
+        Batch rows = new SkyWatchTraffic(1, 4_000_000, 2, 500, START, new SkyWatchTraffic.Schedule(0, 0, 0))
+                .generateDetections(1, 0);
+
+        assertThat(IntStream.of(rows.getInts(1))
+                        .limit(rows.rowCount())
+                        .distinct()
+                        .sorted()
+                        .toArray())
+                .isEqualTo(IntStream.range(500, 1000).toArray());
+    }
+
+    @Test
     void hotKeyAddsBrightRowsOfOneSiteAndCellInItsTicksOnly() {
         SkyWatchTraffic traffic = new SkyWatchTraffic(1, 400_000, 60, START, new SkyWatchTraffic.Schedule(0, 5, 15));
         Set<Long> otherTimesAndDms = IntStream.range(0, FIRST_SECOND.rowCount())
