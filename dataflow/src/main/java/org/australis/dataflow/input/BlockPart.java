@@ -20,14 +20,7 @@ record BlockPart(
     /** Assumes evenly spaced rows. The result is at least 1. */
     long estimateRowCount() {
 
-        return isWholeSpan()
-                ? rows.rowCount()
-                : Math.clamp(
-                        (long) (rows.rowCount()
-                                * ((double) to - from)
-                                / ((double) rows.rowsEnd() - rows.firstRowTime())),
-                        1,
-                        rows.rowCount());
+        return rows.estimateRowCount(from, to);
     }
 
     boolean isWholeSpan() {

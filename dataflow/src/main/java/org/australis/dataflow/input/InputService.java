@@ -12,6 +12,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.ScanMembers;
 import org.australis.core.io.Scheduler;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.transport.Endpoint;
 
 /** The reading end of the input protocol on one node. */
@@ -21,6 +22,7 @@ public final class InputService implements InputProvider {
 
     private final Endpoint endpoint;
     private final MemberDirectory directory;
+    private final CommittedInput committedInput;
     private final BufferMemory memory;
     private final RowDecoder decoder;
     private final Map<TableKey, TableInput> tables = new LinkedHashMap<>();
@@ -29,6 +31,7 @@ public final class InputService implements InputProvider {
     InputService(Endpoint endpoint, MemberDirectory directory) {
         this.endpoint = endpoint;
         this.directory = directory;
+        committedInput = new CommittedInput(endpoint, directory);
         memory = new BufferMemory(endpoint.environment());
         decoder = new RowDecoder(endpoint.capacities().heapBytes());
     }
@@ -64,6 +67,10 @@ public final class InputService implements InputProvider {
             }
             input.updateCandidates();
         });
+    }
+
+    public CommittedInput getCommittedInput() {
+        return committedInput;
     }
 
     public InputStatistics getStatistics() {

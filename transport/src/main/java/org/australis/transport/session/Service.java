@@ -16,7 +16,10 @@ public enum Service {
     /** Carries a connection to a third node. The session layer uses it itself. */
     RELAY(Permission.STATUS),
     /** Selected rows of an ingest partition, for the node that scans them. */
-    INPUT;
+    INPUT,
+
+    /** One replay job, which any node runs for the node of a head. */
+    REPLAY;
 
     private final Permission permission;
 
@@ -35,6 +38,6 @@ public enum Service {
 
     /** Returns whether a node's answer can hold all rows of one timestamp, which only a memory quota bounds. */
     boolean carriesSegments() {
-        return this == FEED || this == REPLICA_RECOVERY || this == INPUT;
+        return this == FEED || this == REPLICA_RECOVERY || this == INPUT || this == REPLAY;
     }
 }

@@ -2,11 +2,14 @@ package org.australis.dataflow.input.member;
 
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
@@ -38,14 +41,16 @@ final class FetchResponder {
 
     private final Environment environment;
     private final LocalPartitions partitions;
+    private final ReadSlots slots;
     private final Session session;
     private final MembershipSender membership;
     private State state = State.IDLE;
     private @Nullable Answer answer;
 
-    FetchResponder(Environment environment, LocalPartitions partitions, Session session) {
+    FetchResponder(Environment environment, LocalPartitions partitions, ReadSlots slots, Session session) {
         this.environment = environment;
         this.partitions = partitions;
+        this.slots = slots;
         this.session = session;
         membership = new MembershipSender(session);
     }
@@ -53,25 +58,58 @@ final class FetchResponder {
     /** Closes the session if this node cannot read the partition, or has another copy than that of the earlier answers. */
     void startFetch(InputRequest.Fetch request) {
         PartitionView view = partitions.findPartition(request.partition());
-        if (state != State.IDLE
-                || view == null
-                || (answer != null && !answer.view.equals(view))
-                || request.span().streams().length() > view.getStreams().size()
-                || !request.selection().isValidFor(view.getTable().schema())) {
+        if (view != null && tryStartAnswer(new Answer(request, view, false))) {
+            membership.sendAdditions(view, new BitSet());
+            resumeFetch();
+        } else {
             session.close();
-            return;
         }
-        membership.sendAdditions(view, new BitSet());
-        answer = new Answer(request, view);
-        state = State.AWAITING_CREDIT;
-        resumeFetch();
+    }
+
+    /** Like {@link #startFetch}. It also closes the session if the log lacks one of the streams. */
+    void startRead(InputRequest.Read request) {
+        PartitionView view = partitions.findPartition(request.partition());
+        Set<TableEntry.Stream> streams = new HashSet<>(request.streams());
+        BitSet indexes = new BitSet();
+        for (int index = 0; view != null && index < view.getStreams().size(); index++) {
+            indexes.set(index, streams.remove(view.getStreams().get(index).getDefinition()));
+        }
+        StreamSpan span =
+                new StreamSpan(indexes, request.span().from(), request.span().to());
+        InputRequest.Fetch fetch = new InputRequest.Fetch(
+                request.partition(), request.selection(), span, request.creditBytes(), false, true);
+        if (view != null && streams.isEmpty() && tryStartAnswer(new Answer(fetch, view, true))) {
+            resumeFetch();
+        } else {
+            session.close();
+        }
+    }
+
+    void addCredit(long byteCount) {
+        if (answer != null) {
+            answer.creditBytes += byteCount;
+            resumeFetch();
+        }
     }
 
     void resumeFetch() {
-        if (state == State.AWAITING_CREDIT && answer != null && session.isWritable()) {
+        if (state == State.AWAITING_CREDIT && answer != null && !answer.isPaused() && session.isWritable()) {
             state = State.READING;
             answer.scheduleStep();
         }
+    }
+
+    private boolean tryStartAnswer(Answer next) {
+        boolean isValid = state == State.IDLE
+                && (answer == null || answer.view.equals(next.view))
+                && next.request.span().streams().length()
+                        <= next.view.getStreams().size()
+                && next.request.selection().isValidFor(next.view.getTable().schema());
+        if (isValid) {
+            answer = next;
+            state = State.AWAITING_CREDIT;
+        }
+        return isValid;
     }
 
     private void endAnswer(InputMessage message) {
@@ -91,10 +129,16 @@ final class FetchResponder {
         private final InputRequest.Fetch request;
         private final PartitionView view;
         private final RowEncoder encoder;
-        private long cursor;
-        private long sentBytes;
 
-        Answer(InputRequest.Fetch request, PartitionView view) {
+        /** Whether it answers a {@link InputRequest.Read}. */
+        private final boolean isRead;
+
+        private long cursor;
+        private long creditBytes;
+
+        Answer(InputRequest.Fetch request, PartitionView view, boolean isRead) {
+            this.isRead = isRead;
+            creditBytes = request.maxBytes();
             this.request = request;
             this.view = view;
             encoder = new RowEncoder(
@@ -102,6 +146,10 @@ final class FetchResponder {
                     request.selection(),
                     Math.ceilDiv(environment.capacities().stepRowCount(), PARTS_PER_STEP));
             cursor = request.span().from();
+        }
+
+        boolean isPaused() {
+            return isRead && creditBytes <= 0;
         }
 
         void scheduleStep() {
@@ -113,18 +161,30 @@ final class FetchResponder {
                             environment.capacities().stepRowCount()),
                     _ -> {
                         if (request.isBacklog()) {
-                            scheduler.executeInBackground(cursor, this::runStep);
+                            slots.acquireSlot(cursor, () -> runStep(slots::releaseSlot));
                         } else {
-                            scheduler.executeComputation(environment.timeouts().failureTimeoutNanos(), this::runStep);
+                            scheduler.executeComputation(
+                                    environment.timeouts().failureTimeoutNanos(), () -> runStep(() -> {}));
                         }
                     },
                     FetchResponder.this::onFailure);
         }
 
-        private void runStep() {
+        private void runStep(Runnable endListener) {
+            CompletableFuture<List<InputMessage.FetchedRows>> step = tryBeginStep();
+            if (step == null) {
+                endListener.run();
+            } else {
+                Futures.addCallbacks(
+                        step.whenComplete((_, _) -> endListener.run()), this::sendStep, FetchResponder.this::onFailure);
+            }
+        }
+
+        /** Returns null if it has ended the answer instead. */
+        private @Nullable CompletableFuture<List<InputMessage.FetchedRows>> tryBeginStep() {
             if (!session.isOpen() || !view.equals(partitions.findPartition(request.partition()))) {
                 session.close();
-                return;
+                return null;
             }
             try {
                 long readableTime = view.findReadableTime(cursor);
@@ -138,19 +198,14 @@ final class FetchResponder {
                 } else if (end <= cursor) {
                     endAnswer(new InputMessage.FetchEnd());
                 } else {
-                    readStep(
-                            new StreamSpan(
-                                    request.span().streams(),
-                                    cursor,
-                                    view.findStepEnd(
-                                            cursor,
-                                            end,
-                                            environment.capacities().stepRowCount())),
-                            committedEnd > cursor);
+                    long stepEnd = view.findStepEnd(
+                            cursor, end, environment.capacities().stepRowCount());
+                    return readStep(new StreamSpan(request.span().streams(), cursor, stepEnd), committedEnd > cursor);
                 }
             } catch (AustralisException | UncheckedIOException exception) {
                 onFailure(Futures.unwrapError(exception));
             }
+            return null;
         }
 
         private long findCommonEnd(ToLongFunction<PartitionView.StreamView> endFinder) {
@@ -167,15 +222,13 @@ final class FetchResponder {
             return end;
         }
 
-        private void readStep(StreamSpan span, boolean isCommitted) {
+        private CompletableFuture<List<InputMessage.FetchedRows>> readStep(StreamSpan span, boolean isCommitted) {
             BiFunction<StreamSpan, EncodedRows, InputMessage.FetchedRows> messageFactory =
                     (part, rows) -> new InputMessage.FetchedRows(part, isCommitted, rows);
-            Futures.addCallbacks(
-                    view.readStreamsAsynchronously(span, isCommitted)
-                            .thenCompose(
-                                    rows -> offloadWork(() -> encoder.encodeSpan(span, rows.get(), messageFactory))),
-                    this::sendStep,
-                    FetchResponder.this::onFailure);
+            return view.readStreamsAsynchronously(span, isCommitted)
+                    .thenCompose(rows -> offloadWork(() -> isRead
+                            ? List.of(messageFactory.apply(span, encoder.encodeRows(rows.get())))
+                            : encoder.encodeSpan(span, rows.get(), messageFactory)));
         }
 
         private <T> CompletableFuture<T> offloadWork(Supplier<T> work) {
@@ -187,11 +240,11 @@ final class FetchResponder {
         private void sendStep(List<InputMessage.FetchedRows> messages) {
             for (InputMessage.FetchedRows message : messages) {
                 session.send(message::write);
-                sentBytes += message.rows().estimateBufferedBytes();
+                creditBytes -= message.rows().estimateBufferedBytes();
                 cursor = message.span().to();
             }
             if (cursor >= request.span().to()
-                    || sentBytes >= request.maxBytes()
+                    || (creditBytes <= 0 && !isRead)
                     || !view.equals(partitions.findPartition(request.partition()))) {
                 endAnswer(new InputMessage.FetchEnd());
             } else {

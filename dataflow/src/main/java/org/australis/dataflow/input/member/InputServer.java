@@ -29,6 +29,7 @@ public final class InputServer {
 
     private final Endpoint endpoint;
     private final LocalPartitions partitions;
+    private final ReadSlots readSlots;
     private final Function<String, List<TableEntry.Stream>> catalogStreamsByTable;
     private final BiConsumer<String, InputRequest.CheckpointReport> checkpointListener;
     private final Map<PartitionId, PartitionPublisher> publishers = new LinkedHashMap<>();
@@ -44,6 +45,7 @@ public final class InputServer {
             BiConsumer<String, InputRequest.CheckpointReport> checkpointListener) {
         this.endpoint = endpoint;
         this.partitions = partitions;
+        readSlots = new ReadSlots(endpoint.environment());
         this.catalogStreamsByTable = catalogStreamsByTable;
         this.checkpointListener = checkpointListener;
     }
@@ -108,7 +110,7 @@ public final class InputServer {
         private @Nullable Subscription subscription;
 
         RequestHandler(Session session) {
-            responder = new FetchResponder(endpoint.environment(), partitions, session);
+            responder = new FetchResponder(endpoint.environment(), partitions, readSlots, session);
         }
 
         @Override
@@ -128,6 +130,8 @@ public final class InputServer {
                     }
                 }
                 case InputRequest.Fetch request -> responder.startFetch(request);
+                case InputRequest.Read request -> responder.startRead(request);
+                case InputRequest.Credit credit -> responder.addCredit(credit.byteCount());
                 case InputRequest.CheckpointReports request ->
                     request.reports().forEach(report -> checkpointListener.accept(session.getPeerName(), report));
             }

@@ -59,6 +59,12 @@ record RowEncoder(TableDefinition table, Selection selection, int partRowCount) 
         return parts;
     }
 
+    /** Returns the selected rows as one part, whatever their number and their streams. */
+    EncodedRows encodeRows(List<PartitionView.StreamRows> rows) {
+        return EncodedRows.encodeBatch(Batch.concatenate(
+                rows.stream().map(part -> selection.selectRows(part.rows())).toList()));
+    }
+
     private long[] listPartEnds(List<Batch> batches, long end) {
         long partCount =
                 Math.ceilDiv(batches.stream().mapToLong(Batch::rowCount).sum(), partRowCount);

@@ -39,11 +39,18 @@ public record EncodedRows(int rowCount, long firstRowTime, long rowsEnd, long de
         return BLOCK_OVERHEAD_BYTES + payload.getSize();
     }
 
+    /** Estimates the rows in {@code [from, to)}, which must overlap them, as if they were evenly spaced. The result is at least 1. */
+    public int estimateRowCount(long from, long to) {
+        double overlap = (double) (Math.min(to, rowsEnd) / 2 - Math.max(from, firstRowTime) / 2) + 1;
+        return Math.clamp(
+                Math.round(rowCount * overlap / ((double) (rowsEnd / 2 - firstRowTime / 2) + 1)), 1, rowCount);
+    }
+
     public Batch decodeBatch() {
         return rowCount == 0 ? Batch.EMPTY : DividedBatchCodec.readBatch(new WireReader(payload));
     }
 
-    void write(WireWriter writer) {
+    public void write(WireWriter writer) {
         writer.writeVarLong(rowCount);
         if (rowCount > 0) {
             writer.writeLong(firstRowTime);
@@ -53,7 +60,7 @@ public record EncodedRows(int rowCount, long firstRowTime, long rowsEnd, long de
         }
     }
 
-    static EncodedRows read(WireReader reader) {
+    public static EncodedRows read(WireReader reader) {
         int rowCount = reader.readVarInt();
         return rowCount == 0
                 ? EMPTY

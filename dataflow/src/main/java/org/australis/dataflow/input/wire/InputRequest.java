@@ -3,9 +3,12 @@ package org.australis.dataflow.input.wire;
 import java.util.BitSet;
 import java.util.List;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.selection.Selection;
+import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.StreamSets;
 import org.australis.ingest.state.StreamSpan;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,9 @@ public sealed interface InputRequest {
         SUBSCRIBE,
         PUSH,
         FETCH,
-        CHECKPOINT_REPORTS
+        CHECKPOINT_REPORTS,
+        READ,
+        CREDIT
     }
 
     void write(WireWriter writer);
@@ -42,6 +47,14 @@ public sealed interface InputRequest {
                         reader.readVarLong(),
                         reader.readBoolean(),
                         reader.readBoolean());
+            case READ ->
+                new Read(
+                        Fields.readPartition(reader),
+                        Selection.read(reader),
+                        reader.readList(LogEntry.StreamCreation::readStream),
+                        new Span(reader.readLong(), reader.readLong()),
+                        reader.readSignedVarLong());
+            case CREDIT -> new Credit(reader.readVarLong());
             case CHECKPOINT_REPORTS ->
                 new CheckpointReports(reader.readList(_ -> new CheckpointReport(
                         reader.readVarLong(), reader.readVarInt(), reader.readVarInt(), reader.readLong())));
@@ -110,6 +123,35 @@ public sealed interface InputRequest {
             writer.writeVarLong(maxBytes);
             writer.writeBoolean(includesUncommitted);
             writer.writeBoolean(isBacklog);
+        }
+    }
+
+    /**
+     * Asks for the committed rows of {@code streams} in {@code span}, at a low priority. Each part of the answer has all streams.
+     *
+     * @param creditBytes the answer pauses after the part that reaches this size, until a {@link Credit} arrives
+     */
+    record Read(
+            PartitionId partition, Selection selection, List<TableEntry.Stream> streams, Span span, long creditBytes)
+            implements InputRequest {
+        @Override
+        public void write(WireWriter writer) {
+            MessageHeader.writeType(writer, Type.READ);
+            Fields.writePartition(writer, partition);
+            selection.write(writer);
+            writer.writeList(streams, LogEntry.StreamCreation::writeStream);
+            writer.writeLong(span.from());
+            writer.writeLong(span.to());
+            writer.writeSignedVarLong(creditBytes);
+        }
+    }
+
+    /** Adds to the credit of the session's {@link Read}. */
+    record Credit(long byteCount) implements InputRequest {
+        @Override
+        public void write(WireWriter writer) {
+            MessageHeader.writeType(writer, Type.CREDIT);
+            writer.writeVarLong(byteCount);
         }
     }
 

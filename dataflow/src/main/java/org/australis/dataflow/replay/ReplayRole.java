@@ -1,0 +1,189 @@
+package org.australis.dataflow.replay;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.australis.core.io.Timeouts;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.FragmentId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a replica that is far behind replays its backlog, or stands by and installs the state and the output of a peer that
+ * does. It is a pure state machine. A wrong decision costs only time: a standby takes over when its peer is silent or does not advance.
+ *
+ * <pre>
+ * any                    --no backlog--------------------> CURRENT
+ * any                    --its input is not committed----> BLOCKED
+ * any                    --no peer replays or is ahead---> REPLAYING
+ * any                    --a peer does-------------------> STANDING_BY
+ * STANDING_BY            --a copy is due and admitted----> INSTALLING
+ * INSTALLING             --the copy is adopted-----------> STANDING_BY, or REPLAYING if the peer was current
+ * </pre>
+ */
+public final class ReplayRole {
+    /** The names are part of the wire format. */
+    public enum State {
+        CURRENT,
+        BLOCKED,
+        REPLAYING,
+        STANDING_BY,
+        INSTALLING
+    }
+
+    /** What lies between the stable frontier and the live input, apart from output that can be confirmed. */
+    public enum Backlog {
+        NONE,
+        UNCOMMITTED,
+        COMMITTED
+    }
+
+    /** The stable lane of a replica. */
+    public record Progress(Backlog backlog, long frontier, long committedFrontier, long stateBytes) {}
+
+    /** What a replica tells its peers. */
+    record Report(FragmentId fragment, State state, long frontier, long stateBytes) {}
+
+    private record Peer(String node, Report report, long reportNanos) {}
+
+    private final FragmentId fragment;
+    private final String node;
+    private final long reportTimeoutNanos;
+    private final long stallTimeoutNanos;
+
+    /** A replica that has been behind for a shorter time replays, which is cheaper than a copy. */
+    private final long minBehindNanos;
+
+    private final Map<String, Peer> peersByNode = new TreeMap<>();
+    private State state = State.CURRENT;
+    private Progress progress = new Progress(Backlog.NONE, Timestamps.BEGINNING, Timestamps.BEGINNING, 0);
+
+    /** The peer for which the replica stands by, or from which it installs. */
+    private @Nullable Peer source;
+
+    private long minStandbyNanos;
+    private long lastAdvanceNanos;
+    private long lastCopyNanos;
+
+    ReplayRole(FragmentId fragment, String node, Timeouts timeouts, long nowNanos) {
+        this.fragment = fragment;
+        this.node = node;
+        reportTimeoutNanos = timeouts.sessionTimeoutNanos() / 3;
+        stallTimeoutNanos = 4 * reportTimeoutNanos;
+        minBehindNanos = 2 * timeouts.sessionTimeoutNanos();
+        minStandbyNanos = nowNanos + minBehindNanos;
+    }
+
+    public State getState() {
+        return state;
+    }
+
+    /** Returns whether the stable lane leaves its backlog to a peer. */
+    public boolean isStandby() {
+        return source != null;
+    }
+
+    /** Returns the peer whose state should be copied now, or null. */
+    public @Nullable String findCopySource() {
+        return state == State.INSTALLING && source != null ? source.node() : null;
+    }
+
+    public void applyProgress(Progress newProgress, long nowNanos) {
+        progress = newProgress;
+        peersByNode.values().removeIf(peer -> nowNanos - peer.reportNanos() > reportTimeoutNanos);
+        if (progress.backlog() == Backlog.NONE
+                || (state == State.STANDING_BY && nowNanos - lastAdvanceNanos > stallTimeoutNanos)) {
+            minStandbyNanos = nowNanos + minBehindNanos;
+        }
+        Peer previous = source;
+        source = progress.backlog() != Backlog.COMMITTED || nowNanos < minStandbyNanos
+                ? null
+                : peersByNode.values().stream()
+                        .filter(this::shouldStandByFor)
+                        .max(Comparator.comparingLong(peer -> peer.report().frontier()))
+                        .orElse(null);
+        if (previous == null) {
+            lastCopyNanos = nowNanos;
+        }
+        if (source == null
+                || previous == null
+                || source.report().frontier() > previous.report().frontier()
+                || source.report().frontier() >= progress.committedFrontier()) {
+            lastAdvanceNanos = nowNanos;
+        }
+        state = switch (progress.backlog()) {
+            case NONE -> State.CURRENT;
+            case UNCOMMITTED -> State.BLOCKED;
+            case COMMITTED -> source == null ? State.REPLAYING : state == State.INSTALLING ? state : State.STANDING_BY;
+        };
+    }
+
+    /** Records that the replica has adopted a peer's state. It replays by itself what a current peer has computed since. */
+    public void recordInstallation(long nowNanos) {
+        lastCopyNanos = nowNanos;
+        if (source != null && source.report().state() == State.CURRENT) {
+            endStandby(nowNanos);
+        } else if (source != null) {
+            state = State.STANDING_BY;
+        }
+    }
+
+    /** Makes a standby replay for a while, whatever its peers report. */
+    public void endStandby(long nowNanos) {
+        minStandbyNanos = nowNanos + minBehindNanos;
+        applyProgress(progress, nowNanos);
+    }
+
+    Report createReport() {
+        return new Report(fragment, state, progress.frontier(), progress.stateBytes());
+    }
+
+    void recordReport(String peerNode, Report report, long nowNanos) {
+        peersByNode.put(peerNode, new Peer(peerNode, report, nowNanos));
+    }
+
+    /** Returns the report of a peer whose state the replica could install now, or null. */
+    @Nullable
+    Report findInstallableState() {
+        return state == State.STANDING_BY && source != null && source.report().frontier() > progress.frontier()
+                ? source.report()
+                : null;
+    }
+
+    /** Returns the size of the state that is being installed, or 0. */
+    long getInstallingBytes() {
+        return state == State.INSTALLING && source != null ? source.report().stateBytes() : 0;
+    }
+
+    /** Returns when the replica began to stand by, or last installed a state. */
+    long getLastCopyNanos() {
+        return lastCopyNanos;
+    }
+
+    void beginInstallation() {
+        state = State.INSTALLING;
+    }
+
+    private boolean shouldStandByFor(Peer peer) {
+        long peerFrontier = peer.report().frontier();
+        return switch (peer.report().state()) {
+            case CURRENT -> peerFrontier > progress.frontier();
+            // A peer that follows the commits is blocked between them, and one replica learns of the first commit
+            // before the other.
+            case BLOCKED, REPLAYING ->
+                isStandby()
+                        || (isPreferred(peer.node())
+                                ? Timestamps.add(peerFrontier, minBehindNanos) >= progress.frontier()
+                                : peerFrontier > Timestamps.add(progress.frontier(), minBehindNanos));
+            case STANDING_BY, INSTALLING -> isStandby() && isPreferred(peer.node());
+        };
+    }
+
+    /** All fragments of two nodes prefer the same one, so that they share their jobs. Half of all pairs prefer either chain. */
+    private boolean isPreferred(String peerNode) {
+        int order =
+                Integer.compare(HashCommon.murmurHash3(peerNode.hashCode()), HashCommon.murmurHash3(node.hashCode()));
+        return (order != 0 ? order : peerNode.compareTo(node)) < 0;
+    }
+}

@@ -1,0 +1,135 @@
+package org.australis.dataflow.replay;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.dataflow.deployment.FragmentId;
+import org.australis.protocol.RpcMethod;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link ReplayRole}s of a node. It exchanges their reports with the peers in one call per node, and admits their copies. */
+public final class ReplayRoles {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplayRoles.class);
+    private static final RpcMethod<Reports, Reports> EXCHANGE_REPORTS =
+            new RpcMethod<>("exchange_replay_reports", Reports.class, Reports.class);
+
+    /** The request and the response of {@link #EXCHANGE_REPORTS}. */
+    record Reports(String node, List<ReplayRole.Report> reports) {}
+
+    private record Replica(ReplayRole role, Supplier<List<String>> nodeLister, Runnable progressUpdater) {}
+
+    private final Endpoint endpoint;
+    private final Map<FragmentId, Replica> replicas = new LinkedHashMap<>();
+    private Scheduler.@Nullable Timer timer;
+    private long nextIntermediateCopyNanos = Long.MIN_VALUE;
+
+    ReplayRoles(Endpoint endpoint) {
+        this.endpoint = endpoint;
+        endpoint.rpc().register(EXCHANGE_REPORTS, request -> CompletableFuture.completedFuture(acceptReports(request)));
+    }
+
+    /**
+     * Creates the role of this node's replica of {@code fragment}.
+     *
+     * @param nodeLister returns the nodes of all replicas
+     * @param progressUpdater must call {@link ReplayRole#applyProgress}
+     */
+    public ReplayRole addRole(FragmentId fragment, Supplier<List<String>> nodeLister, Runnable progressUpdater) {
+        ReplayRole role = new ReplayRole(fragment, endpoint.name(), endpoint.timeouts(), getObserverNanos());
+        replicas.put(fragment, new Replica(role, nodeLister, progressUpdater));
+        if (timer == null) {
+            timer = endpoint.scheduler()
+                    .scheduleRepeatedly(endpoint.timeouts().retryIntervalNanos(), this::sendReports);
+        }
+        return role;
+    }
+
+    public void removeRole(FragmentId fragment) {
+        replicas.remove(fragment);
+    }
+
+    /** Returns the time for the roles. It stands still while this node is behind in reading, so that no peer then seems silent. */
+    public long getObserverNanos() {
+        return endpoint.messenger().getObserverNanos();
+    }
+
+    private void sendReports() {
+        Map<String, List<ReplayRole.Report>> reportsByNode = new TreeMap<>();
+        for (Replica replica : replicas.values()) {
+            replica.progressUpdater().run();
+            if (replica.role().getState() == ReplayRole.State.REPLAYING
+                    || replica.role().isStandby()) {
+                replica.nodeLister()
+                        .get()
+                        .forEach(node -> reportsByNode
+                                .computeIfAbsent(node, _ -> new ArrayList<>())
+                                .add(replica.role().createReport()));
+            }
+        }
+        reportsByNode.remove(endpoint.name());
+        reportsByNode.forEach((node, reports) -> Futures.addCallbacks(
+                endpoint.rpc()
+                        .call(
+                                node,
+                                EXCHANGE_REPORTS,
+                                new Reports(endpoint.name(), reports),
+                                endpoint.timeouts().sessionTimeoutNanos()),
+                this::acceptReports,
+                error -> LOG.debug("Cannot exchange replay reports with {}: {}", node, error.getMessage())));
+        admitCopies();
+    }
+
+    /** Returns the reports of the local replicas of the same fragments. */
+    private Reports acceptReports(Reports received) {
+        List<ReplayRole.Report> localReports = new ArrayList<>();
+        for (ReplayRole.Report report : received.reports()) {
+            Replica replica = replicas.get(report.fragment());
+            if (replica != null) {
+                replica.role().recordReport(received.node(), report, getObserverNanos());
+                replica.progressUpdater().run();
+                localReports.add(replica.role().createReport());
+            }
+        }
+        admitCopies();
+        return new Reports(endpoint.name(), localReports);
+    }
+
+    /**
+     * A copy of a peer that has finished starts as soon as memory allows. Copies of one that still replays only bound the work that its
+     * failure would lose, so the node starts them one after the other, at a bounded rate.
+     */
+    private void admitCopies() {
+        long now = getObserverNanos();
+        long quotaBytes = endpoint.capacities().heapBytes() / 16;
+        long installingBytes = replicas.values().stream()
+                .mapToLong(replica -> replica.role().getInstallingBytes())
+                .sum();
+        List<ReplayRole> roles = replicas.values().stream()
+                .map(Replica::role)
+                .filter(ReplayRole::isStandby)
+                .sorted(Comparator.comparingLong(ReplayRole::getLastCopyNanos))
+                .toList();
+        for (ReplayRole role : roles) {
+            ReplayRole.Report peer = role.findInstallableState();
+            if (peer != null
+                    && (installingBytes == 0 || installingBytes + peer.stateBytes() <= quotaBytes)
+                    && (peer.state() == ReplayRole.State.CURRENT || now >= nextIntermediateCopyNanos)) {
+                role.beginInstallation();
+                installingBytes += peer.stateBytes();
+                nextIntermediateCopyNanos = now
+                        + endpoint.timeouts().heartbeatIntervalNanos()
+                        + (long) ((double) endpoint.timeouts().sessionTimeoutNanos() * peer.stateBytes() / quotaBytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package org.australis.dataflow.replay;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.input.committed.CommittedInput;
+import org.australis.dataflow.step.WorkMeter;
+import org.australis.transport.Endpoint;
+
+/** A node's part in all replays: it owns the jobs of its heads, runs those of any node, and agrees with its peers on who replays. */
+public final class ReplayService {
+    /** A job is at least this long, unless its input is not committed yet. */
+    public static final long MIN_JOB_DURATION = 10 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final ReplayWorker worker;
+    private final WorkerDirectory workers;
+    private final ReplayRoles roles;
+    private final Map<Long, ReplayScheduler> schedulersByJobDuration = new TreeMap<>();
+
+    /** {@code queries} is the host's live map. The host calls {@link #applyCatalog} after each change. */
+    public ReplayService(Endpoint endpoint, CommittedInput input, WorkMeter meter, Map<Long, DeployedQuery> queries) {
+        this.endpoint = endpoint;
+        worker = new ReplayWorker(endpoint, input, meter, queries);
+        workers = new WorkerDirectory(endpoint, queries);
+        roles = new ReplayRoles(endpoint);
+    }
+
+    public void start() {
+        worker.start();
+    }
+
+    public void applyCatalog() {
+        workers.clearOrder();
+    }
+
+    public ReplayRoles getRoles() {
+        return roles;
+    }
+
+    /** Opens a reader whose first slice begins at {@code from}. Its jobs are no shorter than {@code scanLookback}, which each reads again. */
+    public ReplayReader openReader(ReplayReader.Consumer consumer, long from, long scanLookback) {
+        schedulersByJobDuration.values().removeIf(ReplayScheduler::isUnused);
+        return schedulersByJobDuration
+                .computeIfAbsent(
+                        Math.max(1, Math.ceilDiv(scanLookback, MIN_JOB_DURATION)) * MIN_JOB_DURATION,
+                        duration -> new ReplayScheduler(endpoint, workers, duration))
+                .openReader(consumer, from);
+    }
+}

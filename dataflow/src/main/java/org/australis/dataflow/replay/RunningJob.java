@@ -1,0 +1,193 @@
+package org.australis.dataflow.replay;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.input.committed.CommittedInput;
+import org.australis.dataflow.input.committed.CommittedReader;
+import org.australis.dataflow.step.WorkMeter;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Session;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's end of one job. It reads the input in steps, and runs each step for all tasks on threads of low priority. It pauses
+ * while too much of its output waits for credit.
+ */
+final class RunningJob {
+    private static final Logger LOG = LoggerFactory.getLogger(RunningJob.class);
+
+    /** A step gets a further thread for each this many times {@code Capacities.stepRowCount} rows of all tasks together. */
+    private static final int STEPS_PER_THREAD = 16;
+
+    private static final long HEAP_BYTES_PER_THREAD = 48 << 20;
+
+    private enum State {
+        PAUSED,
+        STEPPING,
+        CLOSED
+    }
+
+    private final Endpoint endpoint;
+    private final WorkMeter meter;
+    private final Session session;
+    private final JobOutbox outbox;
+    private final JobInput input = new JobInput();
+
+    /** The tasks that have further messages, by their index. */
+    private final Map<Integer, RunningTask> tasks = new LinkedHashMap<>();
+
+    private final CommittedReader reader;
+    private final Scheduler.Timer timer;
+    private final long expectedBytes;
+    private State state = State.PAUSED;
+    private boolean isSliceDue;
+    private long peakBytes;
+
+    /** {@code queries} must have the query of each task. */
+    RunningJob(
+            Endpoint endpoint,
+            CommittedInput committedInput,
+            WorkMeter meter,
+            Map<Long, DeployedQuery> queries,
+            Session session,
+            JobMessage.Start start) {
+        this.endpoint = endpoint;
+        this.meter = meter;
+        this.session = session;
+        outbox = new JobOutbox(session);
+        expectedBytes = start.expectedBytes();
+        for (ReplayTask task : start.tasks()) {
+            tasks.put(
+                    tasks.size(),
+                    new RunningTask(
+                            endpoint.environment().clock(),
+                            Objects.requireNonNull(queries.get(task.queryId())),
+                            task,
+                            input));
+        }
+        reader = input.openReader(committedInput);
+        timer = endpoint.scheduler()
+                .scheduleRepeatedly(endpoint.timeouts().sessionTimeoutNanos() / 4, this::checkProgress);
+    }
+
+    /** Returns the memory that the job has or may soon have. */
+    long estimateBytes() {
+        return tasks.isEmpty() ? outbox.getQueuedBytes() : Math.max(expectedBytes, peakBytes);
+    }
+
+    void setByteLimit(long byteLimit) {
+        outbox.setByteLimit(byteLimit);
+        resumeJob();
+    }
+
+    void resumeJob() {
+        outbox.sendMessages();
+        if (state == State.PAUSED && !tasks.isEmpty() && outbox.getQueuedBytes() < getHeapBytes() / 8) {
+            state = State.STEPPING;
+            Futures.addCallbacks(reader.readStep(), this::runStep, error -> {
+                LOG.debug("Ending a job of {}: {}", session.getPeerName(), error.getMessage());
+                close();
+            });
+        }
+    }
+
+    boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    void close() {
+        state = State.CLOSED;
+        tasks.values().forEach(task -> task.cancelSlowStep(Long.MAX_VALUE));
+        tasks.clear();
+        timer.cancel();
+        reader.close();
+        session.close();
+    }
+
+    /** One expensive task must not delay the others for long. */
+    private void checkProgress() {
+        isSliceDue = true;
+        tasks.values()
+                .forEach(task -> task.cancelSlowStep(
+                        endpoint.monotonicNanos() - 2 * endpoint.timeouts().sessionTimeoutNanos()));
+        if (outbox.isEmpty()) {
+            session.send(new JobMessage.Heartbeat()::write);
+        }
+    }
+
+    private void runStep(CommittedReader.Step rows) {
+        JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
+        List<RunningTask> runningTasks = List.copyOf(tasks.values());
+        List<WorkMeter.Step> work =
+                runningTasks.stream().map(task -> task.describeStep(step)).toList();
+        int threadCount = Math.clamp(
+                Math.min(
+                        work.stream().mapToLong(WorkMeter.Step::rowCount).sum()
+                                / STEPS_PER_THREAD
+                                / endpoint.capacities().stepRowCount(),
+                        getHeapBytes() / HEAP_BYTES_PER_THREAD),
+                1,
+                Math.min(runningTasks.size(), endpoint.scheduler().getCoreCount()));
+        List<CompletableFuture<Boolean>> results = new ArrayList<>();
+        for (int thread = 0; thread < threadCount; thread++) {
+            int[] indexes = IntStream.iterate(
+                            thread, index -> index < runningTasks.size(), index -> index + threadCount)
+                    .toArray();
+            CompletableFuture<Void> turn = new CompletableFuture<>();
+            results.add(turn.thenCompose(_ -> {
+                IntStream.of(indexes).forEach(index -> meter.recordStep(work.get(index)));
+                return endpoint.scheduler().runOnWorker(true, () -> {
+                    IntStream.of(indexes)
+                            .forEach(index -> runningTasks.get(index).runStep(step));
+                    return true;
+                });
+            }));
+            endpoint.scheduler().executeInBackground(rows.to(), () -> turn.complete(null));
+        }
+        Futures.addCallbacks(Futures.collectAll(results), _ -> finishStep(step), _ -> close());
+    }
+
+    private void finishStep(JobStep step) {
+        peakBytes = Math.max(peakBytes, countAllocatedBytes() + reader.countBufferedBytes() + step.getDecodedBytes());
+        isSliceDue |=
+                tasks.values().stream().mapToLong(RunningTask::getOutputBytes).sum() > getHeapBytes() / 32;
+        tasks.forEach((index, task) -> {
+            if (task.getFailureReason() != null) {
+                outbox.addMessage(new JobMessage.TaskFailure(index, task.getFailureReason()));
+            } else if (isSliceDue
+                    || !task.isRunning()
+                    || task.getOutputRowCount() >= endpoint.capacities().stepRowCount() / 2) {
+                ReplaySlice slice = task.takeSlice();
+                if (slice != null) {
+                    outbox.addMessage(new JobMessage.Output(index, slice, peakBytes));
+                }
+            }
+        });
+        isSliceDue = false;
+        tasks.values().removeIf(task -> !task.isRunning());
+        if (tasks.isEmpty()) {
+            reader.close();
+        }
+        resumeJob();
+    }
+
+    private long countAllocatedBytes() {
+        return outbox.getQueuedBytes()
+                + tasks.values().stream()
+                        .mapToLong(RunningTask::getAllocatedBytes)
+                        .sum();
+    }
+
+    private long getHeapBytes() {
+        return endpoint.capacities().heapBytes();
+    }
+}
