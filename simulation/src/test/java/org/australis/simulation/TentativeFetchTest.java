@@ -13,6 +13,7 @@ import org.australis.core.wire.WireReader;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.FeedRequest;
+import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.Segment;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Topology;
@@ -34,6 +35,7 @@ class TentativeFetchTest {
         final List<Segment> segments = new ArrayList<>();
         final CompletableFuture<List<Segment>> result = new CompletableFuture<>();
         private final FeedRequest request;
+        private final LabelCodec labels = new LabelCodec();
 
         ResponseRecorder(FeedRequest request) {
             this.request = request;
@@ -46,7 +48,7 @@ class TentativeFetchTest {
 
         @Override
         public void onMessage(Session session, WireReader message) {
-            if (FeedMessage.read(message) instanceof FeedMessage.Data data) {
+            if (FeedMessage.read(message, labels) instanceof FeedMessage.Data data) {
                 segments.add(data.segment());
             } else {
                 result.complete(segments);

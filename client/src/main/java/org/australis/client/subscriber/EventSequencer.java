@@ -11,6 +11,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.LatenessDetector;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
@@ -37,7 +38,7 @@ final class EventSequencer {
     private final long holdNanos;
     private final Predicate<List<Segment>> hasMemoryFor;
     private final Consumer<QueryEvent> listener;
-    private final Consumer<List<List<MissingInput>>> labelListener;
+    private final Consumer<List<Label>> labelListener;
     private final OriginTimeline timeline;
     private final LatenessDetector lateness;
     private final CorrectionPacer pacer;
@@ -61,7 +62,7 @@ final class EventSequencer {
             MissingInput backlog,
             Predicate<List<Segment>> hasMemoryFor,
             Consumer<QueryEvent> listener,
-            Consumer<List<List<MissingInput>>> labelListener) {
+            Consumer<List<Label>> labelListener) {
         this.labelListener = labelListener;
         this.hasMemoryFor = hasMemoryFor;
         this.clock = clock;
@@ -271,7 +272,7 @@ final class EventSequencer {
             if (replacesDelivered) {
                 listener.accept(new QueryEvent.Undo(event.from(), event.to()));
             }
-            labelListener.accept(versions.stream().map(Segment::missing).toList());
+            labelListener.accept(versions.stream().map(Segment::getLabel).toList());
             listener.accept(event);
         }
         pendingSpans.remove(pending.from(), end);

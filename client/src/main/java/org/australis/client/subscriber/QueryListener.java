@@ -2,8 +2,8 @@ package org.australis.client.subscriber;
 
 import java.util.List;
 import org.australis.core.AustralisException;
+import org.australis.dataflow.feed.Label;
 import org.australis.protocol.admin.AdminMethods;
-import org.australis.protocol.feed.MissingInput;
 
 /** Receives a subscription's events on the endpoint's event loop. */
 public interface QueryListener {
@@ -15,8 +15,8 @@ public interface QueryListener {
 
     void onEvent(QueryEvent event);
 
-    /** Precedes each tentative event with the labels of its versions as they were merged, which have the absent spans of each site. */
-    default void onTentativeLabels(List<List<MissingInput>> labels) {}
+    /** Precedes each tentative event with the labels of its versions as they were merged, which have the absent spans of each stream. */
+    default void onTentativeLabels(List<Label> labels) {}
 
     /** Returns those of the nodes with a replica of the output from which to read. */
     default List<String> selectReplicas(List<String> outputNodes) {

@@ -9,6 +9,7 @@ import org.australis.core.batch.RowHash;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.exchange.SegmentMerger;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Overlay;
 import org.australis.dataflow.feed.Segment;
@@ -100,7 +101,7 @@ final class VersionMerger {
         int incomingIndex = versions.size();
         for (int index = 0; index < versions.size(); index++) {
             Segment old = versions.get(index);
-            SetRelation relation = MissingInputs.compareAbsentInput(incoming.missing(), old.missing());
+            SetRelation relation = compareAbsentInput(incoming, old);
             if (relation == SetRelation.INCOMPARABLE) {
                 merged.add(old);
             } else if (isMonotonic && relation != SetRelation.SUBSET) {
@@ -193,7 +194,7 @@ final class VersionMerger {
 
     private static Segment addRows(Segment target, List<Segment> others) {
         Batch rows = RowMultisets.uniteRows(List.of(target.decodeRows(), uniteRows(others)));
-        return Segment.create(target.from(), target.to(), rows, target.missing());
+        return Segment.create(target.from(), target.to(), rows, target.getLabel());
     }
 
     private static Batch uniteRows(List<Segment> versions) {
@@ -202,5 +203,17 @@ final class VersionMerger {
 
     private static boolean isComplete(Segment segment) {
         return MissingInputs.haveSameAbsentInput(segment.missing(), List.of());
+    }
+
+    private static SetRelation compareAbsentInput(Segment version, Segment other) {
+        if (version.getLabel().absentSpans().isEmpty()
+                && other.getLabel().absentSpans().isEmpty()) {
+            return MissingInputs.compareAbsentInput(version.missing(), other.missing());
+        }
+        boolean hasOtherInput = other.getLabel().lacksInputOf(version.getLabel(), version.from(), version.to());
+        if (version.getLabel().lacksInputOf(other.getLabel(), version.from(), version.to())) {
+            return hasOtherInput ? SetRelation.INCOMPARABLE : SetRelation.SUPERSET;
+        }
+        return hasOtherInput ? SetRelation.SUBSET : SetRelation.EQUAL;
     }
 }

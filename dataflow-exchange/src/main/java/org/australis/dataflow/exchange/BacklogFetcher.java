@@ -11,6 +11,7 @@ import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.FeedRequest;
+import org.australis.dataflow.feed.LabelCodec;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Service;
 import org.australis.transport.session.Session;
@@ -34,6 +35,7 @@ final class BacklogFetcher implements SessionHandler {
     private final Endpoint endpoint;
     private final FeedId feedId;
     private final Feed feed;
+    private final LabelCodec labels = new LabelCodec();
     /** Spans beyond the stable frontier that have been fetched, and for which no revision can have been missed since. */
     private final SpanSet verifiedSpans = new SpanSet();
 
@@ -287,7 +289,7 @@ final class BacklogFetcher implements SessionHandler {
     public void onMessage(Session sender, WireReader reader) {
         lastActivityNanos = endpoint.monotonicNanos();
         timeout.recordActivity();
-        switch (FeedMessage.read(reader)) {
+        switch (FeedMessage.read(reader, labels)) {
             case FeedMessage.Data data -> {
                 receiver.acceptFetched(Objects.requireNonNull(source), data.segment());
                 if (!isTentativeFetch && feed.isStablePrefixFull()) {

@@ -11,6 +11,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedMessage;
+import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.transport.session.Session;
@@ -20,6 +21,7 @@ public final class FeedCursor implements BacklogSender.Cursor {
     private static final int STEPS_PER_LANE_STEP = 8;
 
     private final Feed feed;
+    private final LabelCodec labels = new LabelCodec();
     private final long end;
     private final Function<Segment, List<Segment>> labeler;
     private final BooleanSupplier isClosed;
@@ -85,7 +87,8 @@ public final class FeedCursor implements BacklogSender.Cursor {
             stepEnd = feed.findStepEnd(position, end, Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP));
             for (Segment segment : feed.read(position, stepEnd)) {
                 for (Segment part : labeler.apply(segment)) {
-                    session.send(new FeedMessage.Data(part, OriginTimeline.NO_ORIGIN, true)::write);
+                    session.send(
+                            writer -> new FeedMessage.Data(part, OriginTimeline.NO_ORIGIN, true).write(writer, labels));
                 }
             }
         } catch (AustralisException | UncheckedIOException exception) {

@@ -6,12 +6,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.feed.FeedMessage;
+import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.LineageReset;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
@@ -31,22 +30,13 @@ public final class LiveBroadcaster {
     private static final long HISTORY_BYTES = 512 << 10;
     private static final int CONFIRMATION_BYTES = 96;
 
-    /**
-     * It is its own encoder, because a method reference would be allocated for each subscriber.
-     *
-     * @param revisesOldOutput whether it revises output that has left the history, and so is past its bound
-     */
-    private record Entry(FeedMessage message, long end, long publishNanos, int byteCount, boolean revisesOldOutput)
-            implements Consumer<WireWriter> {
-        @Override
-        public void accept(WireWriter writer) {
-            message.write(writer);
-        }
-    }
+    /** {@code revisesOldOutput} is whether it revises output that has left the history, and so is past its bound. */
+    private record Entry(FeedMessage message, long end, long publishNanos, int byteCount, boolean revisesOldOutput) {}
 
     private static final class Subscriber {
         final Session session;
         final long from;
+        final LabelCodec labels = new LabelCodec();
         /** The sequence numbers of the revisions of old output that wait until no other entry does. */
         final ArrayDeque<Long> deferredSequences = new ArrayDeque<>();
 
@@ -55,8 +45,6 @@ public final class LiveBroadcaster {
         boolean needsProgress = true;
         /** Whether it has fallen behind the history since its last progress message. */
         boolean isOverrun;
-
-        List<MissingInput> lastMissing = List.of();
 
         @Nullable
         LineageReset requestedReset;
@@ -338,12 +326,7 @@ public final class LiveBroadcaster {
     }
 
     private static void sendEntry(Subscriber subscriber, Entry entry) {
-        if (entry.message() instanceof FeedMessage.Data data && !data.segment().isStable()) {
-            subscriber.session.send(data.compressLabel(subscriber.lastMissing)::write);
-            subscriber.lastMissing = data.segment().missing();
-        } else {
-            subscriber.session.send(entry);
-        }
+        subscriber.session.send(writer -> entry.message().write(writer, subscriber.labels));
     }
 
     private void expireHistory() {

@@ -6,6 +6,7 @@ import org.australis.core.wire.WireReader;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.FeedRequest;
+import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
@@ -35,6 +36,7 @@ final class Upstream implements SessionHandler {
 
     private final Session session;
     private final long createdNanos;
+    private final LabelCodec labels = new LabelCodec();
     private long reopenNanos = Long.MIN_VALUE / 2;
     private long closeNanos;
     private boolean isSubscriptionDeferred;
@@ -54,7 +56,6 @@ final class Upstream implements SessionHandler {
     private long lastBusyNanos = Long.MIN_VALUE / 2;
     private long lastUnhealthyNanos = Long.MIN_VALUE / 2;
     private List<MissingInput> stalledOn = List.of();
-    private List<MissingInput> lastMissing = List.of();
     private @Nullable StopReason failure;
 
     Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName, boolean isActive) {
@@ -240,7 +241,7 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onMessage(Session source, WireReader reader) {
-        FeedMessage message = FeedMessage.read(reader).expandLabel(lastMissing);
+        FeedMessage message = FeedMessage.read(reader, labels);
         if (LOG.isTraceEnabled()) {
             LOG.trace("{} from {}: {}", receiver.getFeedId(), nodeName, message);
         }
@@ -248,7 +249,6 @@ final class Upstream implements SessionHandler {
             case FeedMessage.Data data -> {
                 Segment segment = data.segment();
                 hasDeliveredSegment = true;
-                lastMissing = segment.isStable() ? lastMissing : segment.missing();
                 if (segment.to() > liveFrontier) {
                     liveFrontier = segment.to();
                     absentWeight = MissingInputs.weighAbsentInput(segment.missing());

@@ -5,7 +5,6 @@ import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.feed.MissingInput;
-import org.australis.protocol.feed.MissingInputs;
 
 /** A message from a producer to a consumer. */
 public sealed interface FeedMessage {
@@ -19,21 +18,7 @@ public sealed interface FeedMessage {
      * @param originNanos on the producer's monotonic clock, or {@link OriginTimeline#NO_ORIGIN}
      * @param isRevision whether it supersedes what this producer sent for the span before
      */
-    record Data(Segment segment, long originNanos, boolean isRevision) implements FeedMessage {
-        /** Returns the message that a live session sends for this tentative segment, after one with {@code previousLabel}. */
-        public FeedMessage compressLabel(List<MissingInput> previousLabel) {
-            return segment.missing().equals(previousLabel)
-                    ? new Continuation(withMissing(List.of()))
-                    : withMissing(MissingInputs.omitUnchangedSpans(segment.missing(), previousLabel));
-        }
-
-        private Data withMissing(List<MissingInput> missing) {
-            return new Data(segment.withMissing(missing), originNanos, isRevision);
-        }
-    }
-
-    /** A tentative segment that lacks the same input as the previous tentative one of its session, and is sent without the list. */
-    record Continuation(Data unlabeled) implements FeedMessage {}
+    record Data(Segment segment, long originNanos, boolean isRevision) implements FeedMessage {}
 
     /**
      * The producer's condition. A live stable segment also announces its end as the stable frontier.
@@ -82,28 +67,19 @@ public sealed interface FeedMessage {
     /** The query has a later version, which produces the output from {@code boundary} on. */
     record Replaced(long boundary) implements FeedMessage {}
 
-    /** The inverse of {@link Data#compressLabel}. Any other message is returned unchanged. */
-    default FeedMessage expandLabel(List<MissingInput> previousLabel) {
-        return switch (this) {
-            case Continuation continuation
-            when !previousLabel.isEmpty() -> continuation.unlabeled().withMissing(previousLabel);
-            case Data data
-            when !data.segment().isStable() ->
-                data.withMissing(
-                        MissingInputs.restoreOmittedSpans(data.segment().missing(), previousLabel));
-            default -> this;
-        };
+    /** Writes a message that refers to no earlier label. */
+    default void write(WireWriter writer) {
+        write(writer, new LabelCodec());
     }
 
-    default void write(WireWriter writer) {
+    default void write(WireWriter writer, LabelCodec labels) {
         switch (this) {
-            case Data message -> writeData(writer, 0, message);
-            case Continuation message -> writeData(writer, 8, message.unlabeled());
+            case Data message -> writeData(writer, message, labels);
             case Progress message -> {
                 writer.writeByte(1);
                 writer.writeLong(message.stableFrontier());
                 writer.writeLong(message.liveFrontier());
-                MissingInputCodec.write(writer, message.stalledOn());
+                writer.writeList(message.stalledOn(), MissingInputCodec::writeEntry);
                 writer.writeBoolean(message.skippedSegments());
                 writer.writeVarLong(message.absentWeight());
                 writer.writeBoolean(message.isBusy());
@@ -138,15 +114,18 @@ public sealed interface FeedMessage {
     }
 
     static FeedMessage read(WireReader reader) {
+        return read(reader, new LabelCodec());
+    }
+
+    static FeedMessage read(WireReader reader, LabelCodec labels) {
         int type = reader.readByte();
         return switch (type) {
-            case 0 -> readData(reader);
-            case 8 -> new Continuation(readData(reader));
+            case 0 -> readData(reader, labels);
             case 1 ->
                 new Progress(
                         reader.readLong(),
                         reader.readLong(),
-                        MissingInputCodec.read(reader),
+                        reader.readList(MissingInputCodec::readEntry),
                         reader.readBoolean(),
                         reader.readVarInt(),
                         reader.readBoolean());
@@ -160,9 +139,9 @@ public sealed interface FeedMessage {
         };
     }
 
-    private static void writeData(WireWriter writer, int type, Data message) {
-        writer.writeByte(type);
-        message.segment().write(writer);
+    private static void writeData(WireWriter writer, Data message, LabelCodec labels) {
+        writer.writeByte(0);
+        message.segment().write(writer, labels);
         writer.writeLong(message.originNanos());
         long digest = message.segment().getKnownDigest();
         boolean hasLineage = !message.segment().getLineage().equals(Lineage.COMPLETE);
@@ -177,8 +156,8 @@ public sealed interface FeedMessage {
         }
     }
 
-    private static Data readData(WireReader reader) {
-        Segment segment = Segment.read(reader);
+    private static Data readData(WireReader reader, LabelCodec labels) {
+        Segment segment = Segment.read(reader, labels);
         long originNanos = reader.readLong();
         int flags = reader.readByte();
         segment.recordDigest((flags & DIGEST_FLAG) != 0 ? reader.readLong() : 0);

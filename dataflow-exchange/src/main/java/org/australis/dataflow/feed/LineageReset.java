@@ -21,11 +21,11 @@ public record LineageReset(long time, List<MissingInput> missing) {
 
     void write(WireWriter writer) {
         writer.writeLong(time);
-        MissingInputCodec.write(writer, missing);
+        writer.writeList(missing, MissingInputCodec::writeEntry);
     }
 
     static LineageReset read(WireReader reader) {
-        LineageReset reset = new LineageReset(reader.readLong(), MissingInputCodec.read(reader));
+        LineageReset reset = new LineageReset(reader.readLong(), reader.readList(MissingInputCodec::readEntry));
         if (MissingInputs.weighAbsentInput(reset.missing) == 0) {
             throw reader.createError("the lineage reset at " + reset.time + " names no absent input");
         }

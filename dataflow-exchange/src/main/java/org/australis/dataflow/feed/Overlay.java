@@ -107,7 +107,7 @@ public final class Overlay {
         Map.Entry<Long, Segment> previous = segmentsByStart.lowerEntry(segment.from());
         Segment extended = previous == null ? null : previous.getValue().tryExtend(segment);
         Segment stored =
-                extended != null ? extended : previous != null ? segment.shareMissing(previous.getValue()) : segment;
+                extended != null ? extended : previous != null ? segment.shareLabel(previous.getValue()) : segment;
         segmentsByStart.put(stored.from(), stored);
         coverage.add(segment.from(), segment.to());
         if (segment.isStable()) {
@@ -186,7 +186,7 @@ public final class Overlay {
                                 run.getLast().to(),
                                 Batch.concatenate(
                                         run.stream().map(Segment::decodeRows).toList()),
-                                run.getFirst().missing())
+                                run.getFirst().getLabel())
                         .withLineage(run.getFirst().getLineage());
         if (run.size() > 1 && run.stream().allMatch(part -> part.getRowCount() == 0 || part.getKnownDigest() != 0)) {
             segment.recordDigest(run.stream().mapToLong(Segment::getKnownDigest).sum());
@@ -212,11 +212,11 @@ public final class Overlay {
                     || next.payload().isSpilled()
                     || !next.getLineage().equals(oldest.getLineage())
                     || !next.payload().isWithin(next.from(), next.to())
-                    || !next.missing()
+                    || !next.getLabel()
                             .equals(
                                     run.isEmpty()
-                                            ? next.missing()
-                                            : run.getFirst().missing())) {
+                                            ? next.getLabel()
+                                            : run.getFirst().getLabel())) {
                 break;
             }
             run.add(next);

@@ -16,20 +16,24 @@ public final class Segment {
 
     private final long from;
     private final long to;
-    private final List<MissingInput> missing;
+    private final Label label;
     private final Payload payload;
     private final Lineage lineage;
 
-    private Segment(long from, long to, List<MissingInput> missing, Payload payload, Lineage lineage) {
+    private Segment(long from, long to, Label label, Payload payload, Lineage lineage) {
         this.lineage = lineage;
         this.from = from;
         this.to = to;
-        this.missing = missing;
+        this.label = label;
         this.payload = payload;
     }
 
     public static Segment create(long from, long to, Batch rows, List<MissingInput> missing) {
-        Segment segment = new Segment(from, to, missing, Payload.encode(rows), Lineage.COMPLETE);
+        return create(from, to, rows, Label.of(missing));
+    }
+
+    public static Segment create(long from, long to, Batch rows, Label label) {
+        Segment segment = new Segment(from, to, label, Payload.encode(rows), Lineage.COMPLETE);
         if (!segment.isValid()) {
             throw new IllegalArgumentException(
                     "the span " + new Span(from, to) + " is empty or does not contain its rows");
@@ -37,13 +41,14 @@ public final class Segment {
         return segment;
     }
 
+    /** Reads a segment whose label refers to no earlier one. */
     public static Segment read(WireReader reader) {
+        return read(reader, new LabelCodec());
+    }
+
+    public static Segment read(WireReader reader, LabelCodec labels) {
         Segment segment = new Segment(
-                reader.readLong(),
-                reader.readLong(),
-                MissingInputCodec.read(reader),
-                Payload.read(reader),
-                Lineage.COMPLETE);
+                reader.readLong(), reader.readLong(), labels.read(reader), Payload.read(reader), Lineage.COMPLETE);
         if (!segment.isValid()) {
             throw reader.createError("the span of " + segment + " is empty or does not contain its rows");
         }
@@ -51,9 +56,13 @@ public final class Segment {
     }
 
     public void write(WireWriter writer) {
+        write(writer, new LabelCodec());
+    }
+
+    public void write(WireWriter writer, LabelCodec labels) {
         writer.writeLong(from);
         writer.writeLong(to);
-        MissingInputCodec.write(writer, missing);
+        labels.write(writer, label);
         (payload.isWithin(from, to) ? payload : Payload.encode(decodeRows())).write(writer);
     }
 
@@ -66,7 +75,11 @@ public final class Segment {
     }
 
     public List<MissingInput> missing() {
-        return missing;
+        return label.missing();
+    }
+
+    public Label getLabel() {
+        return label;
     }
 
     /** It is {@link Lineage#COMPLETE} also if no consumer needs it. {@link #write} omits it. */
@@ -75,11 +88,11 @@ public final class Segment {
     }
 
     public Segment withLineage(Lineage newLineage) {
-        return lineage.equals(newLineage) ? this : new Segment(from, to, missing, payload, newLineage);
+        return lineage.equals(newLineage) ? this : new Segment(from, to, label, payload, newLineage);
     }
 
     public boolean isStable() {
-        return missing.isEmpty();
+        return label.isStable();
     }
 
     /** Returns the number of rows. For a slice, it is an upper bound. */
@@ -131,7 +144,7 @@ public final class Segment {
         long sliceFrom = Math.max(from, spanFrom);
         long sliceTo = Math.min(to, spanTo);
         return new Segment(
-                sliceFrom, sliceTo, missing, payload.overlaps(sliceFrom, sliceTo) ? payload : Payload.EMPTY, lineage);
+                sliceFrom, sliceTo, label, payload.overlaps(sliceFrom, sliceTo) ? payload : Payload.EMPTY, lineage);
     }
 
     /** Returns this segment extended by the next one if that adds no row and no information; otherwise null. */
@@ -140,23 +153,23 @@ public final class Segment {
         boolean extendable = to == next.from
                 && next.getRowCount() == 0
                 && payload.isWithin(from, to)
-                && missing.equals(next.missing)
+                && label.equals(next.label)
                 && lineage.equals(next.lineage);
-        return extendable ? new Segment(from, next.to, missing, payload, lineage) : null;
+        return extendable ? new Segment(from, next.to, label, payload, lineage) : null;
     }
 
     public Segment withMissing(List<MissingInput> newMissing) {
-        return new Segment(from, to, newMissing, payload, lineage);
+        return new Segment(from, to, Label.of(newMissing), payload, lineage);
     }
 
-    /** Returns an equal segment that shares the list of missing input with {@code other}, if the lists are equal. */
-    Segment shareMissing(Segment other) {
-        return missing.equals(other.missing) ? new Segment(from, to, other.missing, payload, lineage) : this;
+    /** Returns an equal segment that shares the label of {@code other}, if the labels are equal. */
+    Segment shareLabel(Segment other) {
+        return label.equals(other.label) ? new Segment(from, to, other.label, payload, lineage) : this;
     }
 
     /** Returns an equal segment that does not depend on a spill file. */
     public Segment loadIntoMemory() {
-        return new Segment(from, to, missing, payload.loadIntoMemory(), lineage);
+        return new Segment(from, to, label, payload.loadIntoMemory(), lineage);
     }
 
     Payload payload() {
@@ -170,6 +183,6 @@ public final class Segment {
     @Override
     public String toString() {
         return (isStable() ? "stable " : "tentative ") + new Span(from, to) + " with " + getRowCount() + " rows"
-                + (isStable() ? "" : " without " + missing);
+                + (isStable() ? "" : " without " + label.missing());
     }
 }

@@ -11,6 +11,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.feed.FeedMessage;
+import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
@@ -19,6 +20,7 @@ import org.australis.transport.session.TestNetwork;
 import org.junit.jupiter.api.Test;
 
 class LiveBroadcasterTest {
+    private final LabelCodec labels = new LabelCodec();
     private final List<FeedMessage> sentMessages = new ArrayList<>();
     private int allowedMessageCount = 1;
 
@@ -63,9 +65,7 @@ class LiveBroadcasterTest {
         broadcaster.onWritable(session);
 
         assertThat(sentMessages.subList(1, 4))
-                .map(message -> message instanceof FeedMessage.Continuation continuation
-                        ? continuation.unlabeled()
-                        : (FeedMessage.Data) message)
+                .map(message -> (FeedMessage.Data) message)
                 .map(data -> data.segment().from())
                 .containsExactly(100L, 0L, 1L);
     }
@@ -81,7 +81,7 @@ class LiveBroadcasterTest {
                     case "send" -> {
                         WireWriter writer = new WireWriter();
                         ((Consumer<WireWriter>) arguments[0]).accept(writer);
-                        yield sentMessages.add(FeedMessage.read(new WireReader(writer.toByteArray())));
+                        yield sentMessages.add(FeedMessage.read(new WireReader(writer.toByteArray()), labels));
                     }
                     default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -1,26 +1,22 @@
 package org.australis.dataflow.head;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import org.australis.core.time.Span;
-import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.feed.AbsentSpans;
+import org.australis.dataflow.feed.AbsentSpan;
+import org.australis.dataflow.feed.Label;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Describes, site by site, which spans the output of one tentative lane lacks. An unchanged label stays the same list, so it is sent
- * and stored once.
+ * Describes which input the output of one tentative lane lacks. An unchanged label stays the same object. The cost of another grows
+ * with the number of regions and of changes within the lookback, not with that of streams or sites.
  */
 final class AbsenceLabeler {
     /** A run that reaches {@code Timestamps.END} is absent from the step itself. */
@@ -30,62 +26,18 @@ final class AbsenceLabeler {
             BitSet uncommittedStreams,
             Map<StreamIndex.Site, Long> unreadSiteStarts) {}
 
-    /** Several scans may read one site. */
-    private record TableSite(String table, String region, String name) {}
-
-    private record Absence(AbsentSpans spans, long since, boolean hasReturned) {
-        Absence unite(Absence other) {
-            return new Absence(
-                    spans.extendOver(other.spans), Math.min(since, other.since), hasReturned && other.hasReturned);
-        }
-    }
-
-    /** What the sites of one entry of a label have in common. */
-    private record EntryKey(
-            MissingInput.Cause cause, String table, String region, boolean isUnknown, boolean hasReturned) {}
-
-    private static final class SiteGroup {
-        private final Map<String, AbsentSpans> spansBySite = new TreeMap<>(MissingInputs.SITE_ORDER);
-        private long since = Timestamps.END;
-
-        void addSite(String name, AbsentSpans spans, long siteSince) {
-            since = Math.min(since, siteSince);
-            if (!name.isEmpty()) {
-                spansBySite.put(name, spans);
-            }
-        }
-
-        MissingInput toEntry(EntryKey key) {
-            MissingInput entry = new MissingInput(
-                    key.cause(),
-                    key.table(),
-                    key.region(),
-                    List.copyOf(spansBySite.keySet()),
-                    "",
-                    since,
-                    key.hasReturned());
-            return key.cause() == MissingInput.Cause.ABSENT ? entry.withComputedSpans(spansBySite::get) : entry;
-        }
-    }
-
-    private static final Comparator<EntryKey> ENTRY_ORDER = Comparator.comparing(EntryKey::isUnknown)
-            .thenComparing(EntryKey::cause)
-            .thenComparing(EntryKey::table)
-            .thenComparing(EntryKey::region)
-            .thenComparing(EntryKey::hasReturned);
-
     private final HeadProgram program;
     private final List<Long> completeUntil;
     private @Nullable Key lastKey;
-    private List<MissingInput> lastLabel;
+    private Label lastLabel;
     private long expiry = Timestamps.END;
 
     /** The lane's initial state lacks no row of a port before that port's entry of {@code completeUntil}. */
     AbsenceLabeler(HeadProgram program, List<Long> completeUntil) {
-        this(program, completeUntil, List.of());
+        this(program, completeUntil, Label.STABLE);
     }
 
-    private AbsenceLabeler(HeadProgram program, List<Long> completeUntil, List<MissingInput> lastLabel) {
+    private AbsenceLabeler(HeadProgram program, List<Long> completeUntil, Label lastLabel) {
         this.completeUntil = completeUntil;
         this.program = program;
         this.lastLabel = lastLabel;
@@ -99,13 +51,13 @@ final class AbsenceLabeler {
         return new AbsenceLabeler(program, completeUntil, lastLabel);
     }
 
-    /** Returns the time from which the last label names a site that no longer affects the output. */
+    /** Returns the time from which the last label names a stream that no longer affects the output. */
     long getExpiry() {
         return expiry;
     }
 
-    /** Returns the label of the next step of {@code lane}, which lacks {@code absentStreams}. It is never empty. */
-    List<MissingInput> labelStep(
+    /** Returns the label of the next step of {@code lane}, which lacks {@code absentStreams}. It is never stable. */
+    Label labelStep(
             Lane lane,
             BitSet absentStreams,
             BitSet uncommittedStreams,
@@ -117,81 +69,115 @@ final class AbsenceLabeler {
                 index, absences.listRuns(Timestamps.BEGINNING, Timestamps.END), uncommittedStreams, unreadSiteStarts);
         if (!key.equals(lastKey) || lane.getCursor() >= expiry) {
             lastKey = key;
-            lastLabel = createLabel(key, lane.getCursor());
+            Label label = createLabel(key, lane.getCursor());
+            lastLabel = label.equals(lastLabel) ? lastLabel : label;
         }
         return lastLabel;
     }
 
-    private List<MissingInput> createLabel(Key key, long from) {
-        Map<EntryKey, SiteGroup> groups = new TreeMap<>(ENTRY_ORDER);
-        collectAbsences(key, from)
-                .forEach((site, absence) -> groups.computeIfAbsent(
-                                new EntryKey(
-                                        MissingInput.Cause.ABSENT,
-                                        site.table(),
-                                        site.region(),
-                                        site.name().isEmpty(),
-                                        absence.hasReturned()),
-                                _ -> new SiteGroup())
-                        .addSite(site.name(), absence.spans(), absence.since()));
-        Set<List<String>> absentRegions = groups.keySet().stream()
-                .map(entry -> List.of(entry.table(), entry.region()))
-                .collect(Collectors.toSet());
-        key.index().listSites(key.uncommittedStreams()).stream()
-                .filter(site -> !absentRegions.contains(List.of(site.table(), site.region())))
-                .forEach(site -> groups.computeIfAbsent(
-                                new EntryKey(MissingInput.Cause.UNCOMMITTED, site.table(), site.region(), false, false),
-                                _ -> new SiteGroup())
-                        .addSite(site.name(), AbsentSpans.EMPTY, from));
-        if (groups.isEmpty()) {
-            return List.of(keepSince(program.getStage().identity().withSince(from)));
+    /** Returns the label of the output from {@code from} on, and updates the expiry. */
+    private Label createLabel(Key key, long from) {
+        StreamIndex index = key.index();
+        List<AbsentSpan> spans = new ArrayList<>();
+        List<StreamSpans.Run> namedRuns = new ArrayList<>();
+        BitSet namedStreams = new BitSet();
+        expiry = Timestamps.END;
+        for (StreamSpans.Run run : joinRunsByStream(key.absentRuns()).reversed()) {
+            for (int port = 0; port < completeUntil.size(); port++) {
+                BitSet streams = index.selectPort(port, run.streams());
+                long start = Math.max(run.from(), completeUntil.get(port));
+                long lookback = program.getLookback(port);
+                if (streams.isEmpty() || start >= run.to() || Timestamps.add(run.to(), lookback) <= from) {
+                    continue;
+                }
+                if (!StreamSets.isSubset(streams, namedStreams)) {
+                    namedStreams.or(streams);
+                    expiry = Math.min(expiry, Timestamps.add(run.to(), lookback));
+                }
+                namedRuns.add(new StreamSpans.Run(streams, start, run.to()));
+                spans.add(AbsentSpan.create(
+                        index.getScan(port), index.convertToTable(port, streams), start, run.to(), lookback));
+            }
         }
-        return groups.entrySet().stream()
-                .map(group -> keepSince(group.getValue().toEntry(group.getKey())))
-                .toList();
+        return new Label(
+                describeMissingInput(key, namedStreams, namedRuns, from),
+                List.copyOf(spans),
+                index.getMembershipVersion());
     }
 
-    /** Returns the absences that affect the output from {@code from} on, and updates the expiry. */
-    private Map<TableSite, Absence> collectAbsences(Key key, long from) {
-        Map<StreamIndex.Site, SpanSet> timesBySite = new LinkedHashMap<>();
-        for (StreamSpans.Run run : key.absentRuns()) {
-            key.index().listSites(run.streams()).forEach(site -> {
-                long start = Math.max(run.from(), completeUntil.get(site.port()));
-                if (start < run.to() && Timestamps.add(run.to(), program.getLookback(site.port())) > from) {
-                    timesBySite.computeIfAbsent(site, _ -> new SpanSet()).add(start, run.to());
+    /** Returns the maximal spans of each stream in the order of their ends. Streams with equal spans share a run. */
+    private static List<StreamSpans.Run> joinRunsByStream(List<StreamSpans.Run> runs) {
+        List<StreamSpans.Run> joined = new ArrayList<>();
+        Map<Long, BitSet> openStreamsByStart = new LinkedHashMap<>();
+        BitSet continued = StreamSets.EMPTY;
+        for (int position = 0; position < runs.size(); position++) {
+            StreamSpans.Run run = runs.get(position);
+            openStreamsByStart.put(run.from(), StreamSets.computeDifference(run.streams(), continued));
+            BitSet next = position + 1 < runs.size() && runs.get(position + 1).from() == run.to()
+                    ? runs.get(position + 1).streams()
+                    : StreamSets.EMPTY;
+            BitSet ended = StreamSets.computeDifference(run.streams(), next);
+            openStreamsByStart.replaceAll((start, streams) -> {
+                if (streams.intersects(ended)) {
+                    joined.add(new StreamSpans.Run(StreamSets.computeIntersection(streams, ended), start, run.to()));
                 }
+                return StreamSets.computeDifference(streams, ended);
             });
+            openStreamsByStart.values().removeIf(BitSet::isEmpty);
+            continued = StreamSets.computeDifference(run.streams(), ended);
+        }
+        return joined;
+    }
+
+    private List<MissingInput> describeMissingInput(
+            Key key, BitSet absentStreams, List<StreamSpans.Run> absentRuns, long from) {
+        List<MissingInput> entries = new ArrayList<>();
+        for (StreamIndex.Region region : key.index().getRegions()) {
+            if (absentStreams.intersects(region.streams())) {
+                long since = Timestamps.END;
+                for (StreamSpans.Run run : absentRuns) {
+                    since = run.from() < since && run.streams().intersects(region.streams()) ? run.from() : since;
+                }
+                entries.add(describeStreams(MissingInput.Cause.ABSENT, key.index(), region, absentStreams, since));
+            } else if (key.uncommittedStreams().intersects(region.streams())) {
+                entries.add(describeStreams(
+                        MissingInput.Cause.UNCOMMITTED, key.index(), region, key.uncommittedStreams(), from));
+            }
         }
         key.unreadSiteStarts()
-                .forEach((site, start) ->
-                        timesBySite.computeIfAbsent(site, _ -> new SpanSet()).add(start, Timestamps.END));
-        expiry = Timestamps.END;
-        Map<TableSite, Absence> absences = new LinkedHashMap<>();
-        timesBySite.forEach((site, times) -> {
-            List<Span> spans = times.toList();
-            long lookback = program.getLookback(site.port());
-            expiry = Math.min(expiry, Timestamps.add(spans.getLast().to(), lookback));
-            absences.merge(
-                    new TableSite(site.table(), site.region(), site.name()),
-                    new Absence(
-                            AbsentSpans.createForReader(
-                                    program.getStage().identity().fragment(), spans, lookback),
-                            spans.getFirst().from(),
-                            spans.getLast().to() != Timestamps.END),
-                    Absence::unite);
-        });
-        return absences;
+                .forEach((site, start) -> entries.add(new MissingInput(
+                        MissingInput.Cause.ABSENT, site.table(), site.region(), List.of(site.name()), "", start)));
+        if (entries.isEmpty()) {
+            entries.add(program.getStage().identity().withSince(from));
+        }
+        entries.replaceAll(this::keepSince);
+        return MissingInputs.merge(entries);
+    }
+
+    private static MissingInput describeStreams(
+            MissingInput.Cause cause, StreamIndex index, StreamIndex.Region region, BitSet streams, long since) {
+        BitSet selected = StreamSets.computeIntersection(region.streams(), streams);
+        return new MissingInput(
+                cause,
+                region.table(),
+                region.name(),
+                selected.equals(region.streams()) ? region.siteNames() : index.listSiteNames(selected),
+                "",
+                since);
     }
 
     /** An entry that continues one of the last label keeps its start, which may be before the lookback. */
     private MissingInput keepSince(MissingInput entry) {
-        Set<String> sites = new HashSet<>(entry.sites());
-        return entry.withSince(lastLabel.stream()
-                .filter(last -> last.cause() == entry.cause()
-                        && last.table().equals(entry.table())
-                        && last.region().equals(entry.region())
-                        && (sites.isEmpty() ? last.sites().isEmpty() : !Collections.disjoint(sites, last.sites())))
-                .mapToLong(MissingInput::since)
-                .reduce(entry.since(), Math::min));
+        for (MissingInput last : lastLabel.missing()) {
+            if (last.since() < entry.since()
+                    && last.cause() == entry.cause()
+                    && last.region().equals(entry.region())
+                    && last.table().equals(entry.table())
+                    && (last.sites().equals(entry.sites())
+                            || !Collections.disjoint(Set.copyOf(last.sites()), entry.sites()))) {
+                return entry.withSince(last.since());
+            }
+        }
+        return entry;
     }
 }

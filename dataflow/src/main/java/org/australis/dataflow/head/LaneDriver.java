@@ -1,18 +1,17 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Futures;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.WorkMeter;
-import org.australis.protocol.feed.MissingInput;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -277,7 +276,7 @@ final class LaneDriver implements StepExecutor.Listener {
             context.ticker().requestTickAt(startNanos);
             return;
         }
-        List<MissingInput> label = isStable(lane) ? List.of() : labelStep(state, plan);
+        Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
         long limit = Math.min(
                 policy.findStepLimit(lane),
                 isStable(lane) ? findStableStepLimit() : state.getLabeler().getExpiry());
@@ -312,7 +311,7 @@ final class LaneDriver implements StepExecutor.Listener {
     }
 
     /** Input that has not had the time to commit is not named. */
-    private List<MissingInput> labelStep(LaneState state, StepPlan plan) {
+    private Label labelStep(LaneState state, StepPlan plan) {
         ScanInputs inputs = union.getInputs();
         long dueFrontier = Math.min(plan.limit(), union.getTimeline().getOverdueFrontier());
         return state.getLabeler()

@@ -5,11 +5,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
+import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.input.Provenance;
 import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.engine.Pipeline;
-import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a lane, from the request for its rows to the last chunk of its output. */
@@ -23,7 +23,7 @@ final class LaneStep {
 
     private final LaneState state;
     private final StepPlan plan;
-    private final List<MissingInput> label;
+    private final Label label;
     private final boolean isWarmUp;
     private final boolean isBacklogRead;
 
@@ -35,13 +35,7 @@ final class LaneStep {
     private long to;
     private int rowCount;
 
-    /** {@code label} is empty for a stable step. */
-    LaneStep(
-            LaneState state,
-            StepPlan plan,
-            List<MissingInput> label,
-            CompletableFuture<StepInput> read,
-            boolean isBacklogRead) {
+    LaneStep(LaneState state, StepPlan plan, Label label, CompletableFuture<StepInput> read, boolean isBacklogRead) {
         this.isBacklogRead = isBacklogRead;
         this.state = state;
         this.plan = plan;

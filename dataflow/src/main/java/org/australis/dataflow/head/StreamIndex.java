@@ -2,12 +2,17 @@ package org.australis.dataflow.head;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.protocol.feed.MissingInputs;
 
 /**
  * Numbers the streams of all ports of a head, at one membership version. A port's streams keep the order of their table. Further
@@ -22,6 +27,13 @@ final class StreamIndex {
      */
     record Site(int port, String table, String region, String name) {}
 
+    /** The known and unknown streams of one table in one region, over all ports. */
+    record Region(String table, String name, BitSet streams, List<String> siteNames) {}
+
+    private final List<Integer> scansByPort;
+    private final long membershipVersion;
+    private final List<Region> regions = new ArrayList<>();
+    private final List<BitSet> portStreams = new ArrayList<>();
     private final List<List<TableEntry.Stream>> tableStreamsByPort = new ArrayList<>();
 
     /** Their indexes follow those of the last port. */
@@ -39,9 +51,14 @@ final class StreamIndex {
 
     /** {@code scansByPort} has indexes into the plan's scans, and {@code streamsByPort} into their tables' streams. */
     StreamIndex(DeployedQuery query, List<Integer> scansByPort, List<BitSet> streamsByPort) {
+        this.scansByPort = scansByPort;
+        membershipVersion = query.getStreams().scans().stream()
+                .mapToLong(QueryStreams.Scan::membershipVersion)
+                .sum();
         int portCount = scansByPort.size();
         wordOffsets = new int[portCount + 1];
         for (int port = 0; port < portCount; port++) {
+            portStreams.add(new BitSet());
             tables.add(query.getScan(scansByPort.get(port)).table());
             tableStreamsByPort.add(query.getTable(scansByPort.get(port)).streams());
             wordOffsets[port + 1] = wordOffsets[port]
@@ -66,17 +83,52 @@ final class StreamIndex {
             previousSite = site;
         }
         siteStarts.set(streams.length());
+        groupStreams();
     }
 
-    /** Returns the sites of {@code indexes}, in time proportional to their number. One whose streams are not adjacent is repeated. */
-    List<Site> listSites(BitSet indexes) {
-        List<Site> sites = new ArrayList<>();
-        for (int index = indexes.nextSetBit(0);
-                index >= 0;
-                index = indexes.nextSetBit(siteStarts.nextSetBit(index + 1))) {
-            sites.add(findSite(index));
+    private void groupStreams() {
+        Map<Site, BitSet> streamsByRegion =
+                new TreeMap<>(Comparator.comparing(Site::table).thenComparing(Site::region));
+        for (int index = siteStarts.nextSetBit(0); index < streams.length(); index = siteStarts.nextSetBit(index + 1)) {
+            Site site = findSite(index);
+            int end = siteStarts.nextSetBit(index + 1);
+            portStreams.get(site.port()).set(index, end);
+            streamsByRegion.computeIfAbsent(site, _ -> new BitSet()).set(index, end);
         }
-        return sites;
+        streamsByRegion.forEach((site, indexes) -> {
+            indexes.and(streams);
+            regions.add(new Region(site.table(), site.region(), indexes, listSiteNames(indexes)));
+        });
+    }
+
+    int getScan(int port) {
+        return scansByPort.get(port);
+    }
+
+    /** Returns the sum over all scans of the query. */
+    long getMembershipVersion() {
+        return membershipVersion;
+    }
+
+    /** Returns the regions in the order of their tables and names. */
+    List<Region> getRegions() {
+        return regions;
+    }
+
+    /** Returns those of {@code indexes} that belong to {@code port}, including its unknown streams. */
+    BitSet selectPort(int port, BitSet indexes) {
+        return tables.size() == 1 ? indexes : StreamSets.computeIntersection(indexes, portStreams.get(port));
+    }
+
+    /** Returns the names of the known sites of {@code indexes}, in time proportional to their number. */
+    List<String> listSiteNames(BitSet indexes) {
+        Set<String> names = new TreeSet<>(MissingInputs.SITE_ORDER);
+        for (int index = indexes.nextSetBit(0);
+                index >= 0 && index < getUnknownOffset();
+                index = indexes.nextSetBit(siteStarts.nextSetBit(index + 1))) {
+            names.add(findSite(index).name());
+        }
+        return List.copyOf(names);
     }
 
     BitSet getStreams() {

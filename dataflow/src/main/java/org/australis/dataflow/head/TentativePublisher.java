@@ -7,7 +7,6 @@ import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.EncodedBucket;
-import org.australis.protocol.feed.MissingInputs;
 
 /**
  * Publishes the output of tentative lanes. Subscribers get every version that has some input which the stored one lacks. The feed
@@ -46,7 +45,6 @@ final class TentativePublisher {
     }
 
     private static boolean lacksInputOf(Segment version, Segment other) {
-        return MissingInputs.lacksOtherInput(version.missing(), other.missing())
-                || MissingInputs.lacksOtherSpan(version.missing(), other.missing(), version.from(), version.to());
+        return version.getLabel().lacksInputOf(other.getLabel(), version.from(), version.to());
     }
 }

@@ -24,7 +24,7 @@ public record EncodedBucket(Bucket bucket, List<Segment> segments, long[] digest
         List<Segment> segments = new ArrayList<>(partitions.size());
         long[] digests = new long[bucket.isStable() || !bucket.isComplete() ? 0 : partitions.size()];
         for (Batch rows : partitions) {
-            segments.add(Segment.create(bucket.from(), bucket.to(), rows, bucket.missing())
+            segments.add(Segment.create(bucket.from(), bucket.to(), rows, bucket.label())
                     .withLineage(lineage));
         }
         Arrays.setAll(digests, index -> RowHash.computeDigest(partitions.get(index)));

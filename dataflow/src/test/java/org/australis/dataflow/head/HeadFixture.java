@@ -30,6 +30,7 @@ import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.stage.RestoredState;
@@ -157,8 +158,8 @@ final class HeadFixture implements StageOutput {
         return listCounts(tentativeSegments);
     }
 
-    List<MissingInput> getNewestLabel() {
-        return tentativeSegments.getLast().missing();
+    Label getNewestLabel() {
+        return tentativeSegments.getLast().getLabel();
     }
 
     int countLanes() {

@@ -3,11 +3,12 @@ package org.australis.dataflow.head;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.AbsentSpan;
 import org.australis.dataflow.feed.OriginTimeline;
-import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +37,7 @@ class LaneDriverTest {
     @Test
     void completeOutputIsConfirmedWithoutASecondComputation() {
         head.sendLiveRows(6 * SECOND, 0, 1);
-        assertThat(head.getNewestLabel())
+        assertThat(head.getNewestLabel().missing())
                 .extracting(MissingInput::cause)
                 .containsExactly(MissingInput.Cause.UNCOMMITTED);
         head.commitRows();
@@ -66,11 +67,11 @@ class LaneDriverTest {
         head.sendLiveRows(5 * SECOND, 0);
 
         assertThat(head.listTentativeCounts()).containsExactly(10L, 10L, 10L, 10L);
-        assertThat(head.getNewestLabel())
-                .containsExactly(new MissingInput(
-                                MissingInput.Cause.ABSENT, "events", "region", List.of("b"), "", SECOND)
-                        .withSpan(AbsentSpans.createForReader(
-                                "counts/stage-1", List.of(new Span(SECOND, Timestamps.END)), SECOND)));
+        assertThat(head.getNewestLabel().missing())
+                .containsExactly(
+                        new MissingInput(MissingInput.Cause.ABSENT, "events", "region", List.of("b"), "", SECOND));
+        assertThat(head.getNewestLabel().absentSpans())
+                .containsExactly(new AbsentSpan(0, IntList.of(1, 2), SECOND, Timestamps.END, SECOND));
     }
 
     @Test
@@ -80,7 +81,9 @@ class LaneDriverTest {
         restarted.sendLiveRows(4 * SECOND, 0);
 
         // The scan's next result time is 2 s - 1 ns, and the fixture's plan states a lookback of 1 s.
-        assertThat(restarted.getNewestLabel()).extracting(MissingInput::since).containsExactly(SECOND - 1);
+        assertThat(restarted.getNewestLabel().missing())
+                .extracting(MissingInput::since)
+                .containsExactly(SECOND - 1);
     }
 
     @Test

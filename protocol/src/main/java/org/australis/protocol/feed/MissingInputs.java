@@ -94,6 +94,15 @@ public final class MissingInputs {
                 .toList());
     }
 
+    public static boolean hasAbsentInput(List<MissingInput> entries) {
+        for (MissingInput entry : entries) {
+            if (entry.cause() == MissingInput.Cause.ABSENT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Measures how much input is absent. Of two versions of a span, the one with the lower weight is better. */
     public static int weighAbsentInput(List<MissingInput> entries) {
         int weight = 0;

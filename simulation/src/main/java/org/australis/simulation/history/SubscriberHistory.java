@@ -18,9 +18,9 @@ import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Label;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.feed.FeedState;
-import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.Row;
 import org.australis.testkit.SimulatedWorld;
@@ -74,8 +74,8 @@ public final class SubscriberHistory implements QueryListener {
     private final List<Receipt> receipts = new ArrayList<>();
     private final List<Long> notFoundTimes = new ArrayList<>();
     private final SpanSet tentativeSpans = new SpanSet();
-    private final IdentityHashMap<QueryEvent, List<List<MissingInput>>> labelsByEvent = new IdentityHashMap<>();
-    private List<List<MissingInput>> nextLabels = List.of();
+    private final IdentityHashMap<QueryEvent, List<Label>> labelsByEvent = new IdentityHashMap<>();
+    private List<Label> nextLabels = List.of();
     private Schema schema = Schema.of();
     private long queryStart = Timestamps.BEGINNING;
     private FeedState state = FeedState.STABLE;
@@ -105,14 +105,14 @@ public final class SubscriberHistory implements QueryListener {
     }
 
     @Override
-    public void onTentativeLabels(List<List<MissingInput>> labels) {
+    public void onTentativeLabels(List<Label> labels) {
         nextLabels = labels;
     }
 
     /** Returns the label of a version with its absent spans, which the event omits. */
-    public List<MissingInput> findLabel(QueryEvent.Tentative event, int versionIndex) {
-        List<List<MissingInput>> labels = labelsByEvent.get(event);
-        return labels == null ? event.versions().get(versionIndex).missing() : labels.get(versionIndex);
+    public Label findLabel(QueryEvent.Tentative event, int versionIndex) {
+        List<Label> labels = labelsByEvent.get(event);
+        return labels == null ? Label.of(event.versions().get(versionIndex).missing()) : labels.get(versionIndex);
     }
 
     @Override

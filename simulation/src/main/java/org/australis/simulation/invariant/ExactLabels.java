@@ -5,14 +5,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.time.Span;
+import org.australis.dataflow.feed.AbsentSpan;
 import org.australis.engine.plan.QueryPlan;
-import org.australis.protocol.feed.AbsentSpans;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
@@ -48,7 +51,9 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
                 continue;
             }
             List<Row> expectedRows = resultsByLabel
-                    .computeIfAbsent(collectAbsentSpans(version), label -> computeResult(history, subscriber, label))
+                    .computeIfAbsent(
+                            collectAbsentSpans(history, subscriber, version),
+                            label -> computeResult(history, subscriber, label))
                     .subMap(version.span().from(), version.span().to())
                     .values()
                     .stream()
@@ -64,27 +69,30 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
         return Optional.empty();
     }
 
-    /** A label cannot name an unknown site, and joins the oldest spans of a site that has too many. */
+    /** A label cannot name an unknown site. */
     private static boolean canBeExact(History history, TentativeVersion version) {
         return IntStream.range(0, history.topology().getSiteCount())
-                        .noneMatch(site -> version.mayLackUnknownSite(history, site))
-                && collectAbsentSpans(version).values().stream()
-                        .allMatch(spans -> spans.size() < AbsentSpans.MAX_PARTS_PER_READER);
+                .noneMatch(site -> version.mayLackUnknownSite(history, site));
     }
 
-    private static Map<TableSite, List<Span>> collectAbsentSpans(TentativeVersion version) {
+    /** Only the spans of sites that the version also names to its users count. */
+    private static Map<TableSite, List<Span>> collectAbsentSpans(
+            History history, SubscriberHistory subscriber, TentativeVersion version) {
+        CatalogSnapshot catalog = history.samples().lastEntry().getValue().catalog();
+        QueryPlan plan = history.findPlan(subscriber).orElseThrow();
         Map<TableSite, List<Span>> spansBySite = new HashMap<>();
-        for (MissingInput entry : version.label()) {
-            if (entry.cause() != MissingInput.Cause.ABSENT) {
-                continue;
-            }
-            for (String site : entry.sites()) {
-                spansBySite
-                        .computeIfAbsent(new TableSite(entry.table(), site), _ -> new ArrayList<>())
-                        .addAll(entry.spans().getOrDefault(site, AbsentSpans.ALL_TIMES).parts().stream()
-                                .map(part -> new Span(part.from(), part.to()))
-                                .toList());
-            }
+        for (MissingInput entry : version.absentInput()) {
+            entry.sites().forEach(site -> spansBySite.put(new TableSite(entry.table(), site), new ArrayList<>()));
+        }
+        for (AbsentSpan span : version.label().absentSpans()) {
+            String table = plan.scans().get(span.scan()).table();
+            List<TableEntry.Stream> streams =
+                    Objects.requireNonNull(catalog.find(TableEntry.KIND, table)).streams();
+            span.decodeStreams().stream()
+                    .mapToObj(index -> spansBySite.get(
+                            new TableSite(table, streams.get(index).getSiteOrName())))
+                    .filter(Objects::nonNull)
+                    .forEach(spans -> spans.add(new Span(span.from(), span.to())));
         }
         return spansBySite;
     }

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Label;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
@@ -22,12 +23,7 @@ import org.australis.simulation.workload.Row;
  * @param label the entries of all causes, with their absent spans
  */
 record TentativeVersion(
-        Receipt receipt,
-        Span span,
-        long stableFrontier,
-        List<MissingInput> absentInput,
-        List<MissingInput> label,
-        List<Row> rows) {
+        Receipt receipt, Span span, long stableFrontier, List<MissingInput> absentInput, Label label, List<Row> rows) {
     static List<TentativeVersion> listVersions(SubscriberHistory subscriber) {
         List<TentativeVersion> versions = new ArrayList<>();
         NavigableMap<Long, Long> stableFrontiersByOutputEnd = new TreeMap<>();
