@@ -27,11 +27,9 @@ record BlockPart(
         return from <= rows.firstRowTime() && to >= rows.rowsEnd();
     }
 
-    /** Returns this part of the block's decoded rows. */
-    Batch cutRows(Batch blockRows) {
-        Batch slice = isWholeSpan() ? blockRows : blockRows.slice(from, to);
-        return streams == null
-                ? slice
-                : block.getMapping().filterRows(slice, block.getVersion().selection(), streams);
-    }
+Batch decodeRows() {
+ Batch blockRows = block.decodeRows(rows);
+ Batch slice = isWholeSpan() ? blockRows : blockRows.slice(from, to);
+ return streams == null ? slice : block.getMapping().filterRows(slice, block.getVersion().selection(), streams);
+}
 }

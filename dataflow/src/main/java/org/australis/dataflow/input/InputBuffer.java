@@ -110,7 +110,7 @@ final class InputBuffer {
         return filter.isCommittedOnly()
                 ? getOrCompute(gapsByLookup, span, filter, this::computeGap)
                 : coverageByVersion
-                        .computeIfAbsent(findFirstVersion(filter), this::buildCoverage)
+                        .computeIfAbsent(findFirstVersion(filter.minVersion()), this::buildCoverage)
                         .findGap(span);
     }
 
@@ -120,8 +120,8 @@ final class InputBuffer {
     }
 
     /** Returns the same value for all filters that accept the same selections of the present blocks. */
-    private long findFirstVersion(BlockFilter filter) {
-        return Objects.requireNonNullElse(blockCountsByVersion.ceilingKey(filter.minVersion()), Long.MAX_VALUE);
+    long findFirstVersion(long minVersion) {
+        return Objects.requireNonNullElse(blockCountsByVersion.ceilingKey(minVersion), Long.MAX_VALUE);
     }
 
     private StreamSpanSet buildCoverage(long minVersion) {
@@ -155,7 +155,7 @@ final class InputBuffer {
             results.clear();
         }
         return results.computeIfAbsent(
-                new Lookup(span, findFirstVersion(filter), filter.isCommittedOnly()),
+                new Lookup(span, findFirstVersion(filter.minVersion()), filter.isCommittedOnly()),
                 _ -> computation.apply(span, filter));
     }
 

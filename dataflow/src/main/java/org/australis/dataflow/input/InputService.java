@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,16 +25,16 @@ public final class InputService implements InputProvider {
     private final MemberDirectory directory;
     private final CommittedInput committedInput;
     private final BufferMemory memory;
-    private final RowDecoder decoder;
+    private final RowDecoder decoder = new RowDecoder();
     private final Map<TableKey, TableInput> tables = new LinkedHashMap<>();
-    private final List<Scheduler.Timer> timers = new ArrayList<>();
+    private Scheduler.@Nullable Timer pollTimer;
 
     InputService(Endpoint endpoint, MemberDirectory directory) {
         this.endpoint = endpoint;
         this.directory = directory;
         committedInput = new CommittedInput(endpoint, directory);
         memory = new BufferMemory(endpoint.environment());
-        decoder = new RowDecoder(endpoint.capacities().heapBytes());
+        
     }
 
     /** Creates a service whose owner passes each change of {@code catalog} to {@link #applyCatalog}. */
@@ -47,11 +48,7 @@ public final class InputService implements InputProvider {
     }
 
     ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
-        if (timers.isEmpty()) {
-            timers.add(
-                    endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::poll));
-            timers.add(endpoint.scheduler()
-                    .scheduleRepeatedly(endpoint.timeouts().failureTimeoutNanos(), decoder::evictIdleBatches));
+        if (pollTimer == null) { pollTimer = endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::poll);
         }
         return tables.computeIfAbsent(
                         new TableKey(scope.table().definition().name(), scope.isUrgent()),
@@ -81,9 +78,7 @@ public final class InputService implements InputProvider {
         tables.values().forEach(TableInput::poll);
         tables.values().removeIf(TableInput::isUnused);
         memory.evictExpiredBlocks();
-        if (tables.isEmpty()) {
-            timers.forEach(Scheduler.Timer::cancel);
-            timers.clear();
+        if (tables.isEmpty() && pollTimer != null) { pollTimer.cancel(); pollTimer = null;
         }
     }
 

@@ -56,7 +56,7 @@ final class PartCollector {
         return new InputRows(
                 to,
                 rowCount,
-                () -> resources.decoder().decodeParts(parts),
+                resources.decoder().shareBatches(parts),
                 new SessionProvenance(unvouchedStreams, hasOrphanedRows));
     }
 }

@@ -113,15 +113,15 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
                         Timestamps.BEGINNING, table.getStreams().get(index).start()))));
         links.applyTable(table);
         fetches.listFetchers().forEach(fetcher -> fetcher.applyTable(table));
+readers.forEach(reader -> reader.getListener().clearResults());
     }
 
-    /** Releases the rows that every reader has passed, and runs the timeouts. See {@link MemberLinks#updateLinks}. */
-    void poll(long nowNanos, long dueFrontier) {
+    /** Releases the rows before {@code neededFrom}, and runs the timeouts. See {@link MemberLinks#updateLinks}. */
+    void poll(long nowNanos, long neededFrom, long dueFrontier) {
         BitSet streams = new BitSet();
-        long neededFrom = Timestamps.END;
         for (PartitionReader reader : readers) {
             streams.or(reader.getStreams());
-            neededFrom = Math.min(neededFrom, reader.getNeededFrom());
+            reader.getListener().clearResults();
         }
         liveSpans.removeExpired(nowNanos);
         buffer.compactCoverage();
@@ -150,6 +150,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
         }
         for (StreamSpan part : liveSpans.addSpan(span, originNanos, clock.monotonicNanos())) {
             readers.forEach(reader -> reader.reportLiveSpan(part, originNanos));
+reportChange();
         }
     }
 
@@ -162,7 +163,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
                 .map(group -> new StreamSpan(group.streams(), group.rowsEnd(), group.committedFrontier()))
                 .toList());
         readers.forEach(reader -> reader.applySession(session));
-        changeListener.run();
+        reportChange();
     }
 
     @Override
@@ -173,21 +174,21 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     private void addBlock(RowBlock block, BufferMemory.Source source) {
         memory.addBlock(block, this, source);
         buffer.addBlock(block);
-        changeListener.run();
+        reportChange();
     }
 
     @Override
     public void onFetchEnd(String nodeName, long time, InputMessage outcome) {
         if (outcome instanceof InputMessage.Trimmed trimmed) {
             fetches.listWaitingReads(time, trimmed.readableFrom())
-                    .forEach(read -> read.reader().getRefusals().addRefusal(nodeName, trimmed));
+                    .forEach(read -> read.refusals().addRefusal(nodeName, trimmed));
         } else if (outcome instanceof InputMessage.FetchFailure failure) {
             fetches.listWaitingReads(time, time + 1)
                     .forEach(read -> read.result()
                             .completeExceptionally(
                                     new AustralisException(AustralisException.Code.LIMIT_EXCEEDED, failure.reason())));
         }
-        changeListener.run();
+        reportChange();
     }
 
     @Override
@@ -199,5 +200,11 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     @Override
     public void evictBlock(RowBlock block) {
         buffer.removeBlock(block);
-    }
+readers.forEach(reader -> reader.getListener().clearResults());
+}
+
+private void reportChange() {
+for (PartitionReader reader : readers) {reader.getListener().onChange();}
+changeListener.run();
+}
 }

@@ -5,13 +5,13 @@ import org.australis.ingest.state.StreamSpan;
 
 /** The part of a read that one partition serves. */
 record PartitionRead(
-        PartitionReader reader,
+        PartitionInput input, Refusals refusals,
         StreamSpan span,
         BlockFilter filter,
         boolean isBacklog,
         CompletableFuture<InputRows> result) {
     boolean lacksFirstRows() {
-        return !reader.getInput()
+        return !input
                 .getBuffer()
                 .findGap(new StreamSpan(span.streams(), span.from(), span.from() + 1), filter)
                 .streams()

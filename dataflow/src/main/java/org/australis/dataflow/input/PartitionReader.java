@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import org.australis.core.time.Span;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,14 +9,25 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.ingest.state.StreamSpan;
 
-/** What one scan knows of its streams in one partition. */
+/** What a {@link ReaderGroup} knows of its streams in one partition. */
 final class PartitionReader {
+    /** Receives the changes of the partition at once. */
+    interface Listener {
+        /** See {@link ScanReader.Listener#onLiveSpan}. */
+        void onLiveSpan(BitSet streams, Span span, long originNanos);
+
+        /** Input has arrived, or a session has changed. */
+        void onChange();
+
+        /** The buffer or the responsive members may have changed. */
+        void clearResults();
+    }
+
     private final Clock clock;
     private final ScanScope scope;
     private final PartitionInput input;
     private final BitSet streams;
-    private final ScanReader.Listener listener;
-    private final Refusals refusals;
+    private final Listener listener;
 
     /** The mapping of each session for which {@link #stableLimit} accounts. Computing a limit takes a pass over the streams. */
     private final Map<InputSession, StreamMapping> appliedMappings = new HashMap<>();
@@ -25,17 +37,17 @@ final class PartitionReader {
     private long committedFrontier = Timestamps.BEGINNING;
     private long closedRowsEnd = Timestamps.END;
     private long liveFrontier = Timestamps.BEGINNING;
-    private long neededFrom = Timestamps.BEGINNING;
+    
     private long newestOriginNanos = Long.MIN_VALUE;
     private long lastProgressNanos = Long.MIN_VALUE;
 
-    PartitionReader(Clock clock, ScanScope scope, PartitionInput input, BitSet streams, ScanReader.Listener listener) {
+    PartitionReader(Clock clock, ScanScope scope, PartitionInput input, BitSet streams, Listener listener) {
         this.clock = clock;
         this.scope = scope;
         this.input = input;
         this.streams = streams;
         this.listener = listener;
-        refusals = new Refusals(input.getLinks());
+        
         // A scan reads a partition only from its first stream there.
         stableFrontier = streams.stream()
                 .mapToLong(index -> scope.table().streams().get(index).start())
@@ -43,9 +55,7 @@ final class PartitionReader {
                 .orElseThrow();
     }
 
-    long getQueryId() {
-        return scope.queryId();
-    }
+Listener getListener() {return listener;}
 
     PartitionInput getInput() {
         return input;
@@ -55,11 +65,11 @@ final class PartitionReader {
         return streams;
     }
 
-    Refusals getRefusals() {
-        return refusals;
-    }
 
-    long getStableLimit() {
+
+    long getLiveFrontier() {return liveFrontier;}
+
+long getStableLimit() {
         return stableLimit;
     }
 
@@ -82,14 +92,9 @@ final class PartitionReader {
         return lastProgressNanos;
     }
 
-    /** Returns the time before which the scan is not expected to read again. */
-    long getNeededFrom() {
-        return neededFrom;
-    }
 
-    void recordCommittedRead(long from) {
-        neededFrom = Timestamps.subtract(from, scope.lookback());
-    }
+
+
 
     /** Advances the stable frontier by that of one session, up to the limit that the same session has reported before it. */
     void applySession(InputSession session) {
@@ -115,7 +120,7 @@ final class PartitionReader {
         if (originNanos > newestOriginNanos && span.streams().intersects(streams)) {
             recordProgress();
         }
-        replayLiveSpan(span, originNanos);
+        passLiveSpan(span, originNanos);
     }
 
     /** What precedes the first frontier is the state at which the reader was opened, of any age. */
@@ -125,20 +130,18 @@ final class PartitionReader {
         }
     }
 
-    /** Passes on a span without counting it as a sign of life. */
-    void replayLiveSpan(StreamSpan span, long originNanos) {
-        if (span.streams().intersects(streams)) {
-            newestOriginNanos = Math.max(newestOriginNanos, originNanos);
-            liveFrontier = Math.max(liveFrontier, span.to());
-            listener.onLiveSpan(
-                    BitSets.isSubset(span.streams(), streams)
-                            ? span.streams()
-                            : BitSets.intersectSets(span.streams(), streams),
-                    span.from(),
-                    span.to(),
-                    originNanos);
-        }
-    }
+/** Passes on the partition's recent spans again, without counting them as a sign of life. */
+void repeatLiveSpans() {
+ input.getLiveSpans().listEntries().forEach(entry -> passLiveSpan(entry.span(), entry.originNanos()));
+}
+
+private void passLiveSpan(StreamSpan span, long originNanos) {
+ if (span.streams().intersects(streams)) {
+  newestOriginNanos = Math.max(newestOriginNanos, originNanos);
+  liveFrontier = Math.max(liveFrontier, span.to());
+  listener.onLiveSpan(BitSets.isSubset(span.streams(), streams) ? span.streams() : BitSets.intersectSets(span.streams(), streams), new Span(span.from(), span.to()), originNanos);
+ }
+}
 
     /** See {@link ScanReader#findCoverage}. */
     InputCoverage findCoverage(long from, long limit, BlockFilter filter) {

@@ -1,68 +1,64 @@
 package org.australis.dataflow.input;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.function.Supplier;
-import org.australis.core.batch.Batch;
 import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.WeakHashMap;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import org.australis.core.batch.Batch;
+import java.util.function.Supplier;
 
-/** Turns parts of blocks into the batches of a scan, once for all of a node's queries. Any thread may call it. */
+/**
+ * Turns parts of blocks into the batches of a scan, once for all of a node's queries. Only the steps that read a batch keep it in
+ * memory: a cache with a lifetime would outlast a young collection, and fill the old generation.
+ */
 final class RowDecoder {
     /** Smaller parts are concatenated up to this size, since operators have a cost per batch. */
-    private static final int MAX_JOINED_ROW_COUNT = 2048;
+    private static final int MAX_JOINED_ROW_COUNT = 1 << 15;
 
-    /** The first thread that needs the batch computes it, and the others wait. */
-    private final class CachedBatch {
-        private @Nullable Batch batch;
+    /** The first thread that needs the batches computes them, and the others wait. */
+    private static final class SharedBatches implements Supplier<List<Batch>> {
+        private final List<BlockPart> parts;
+        private @Nullable List<Batch> batches;
 
-        /** Guarded by the decoder. */
-        private long byteCount;
+        SharedBatches(List<BlockPart> parts) {
+            this.parts = parts;
+        }
 
-        /** Guarded by the decoder. */
-        private boolean isRecentlyUsed;
-
-        synchronized Batch getOrCompute(Object key, Supplier<Batch> computation) {
-            if (batch == null) {
-                batch = computation.get();
-                recordSize(key, this, batch.estimateBytes());
+        @Override
+        public synchronized List<Batch> get() {
+            if (batches == null) {
+                batches = decodeParts(parts);
             }
-            return batch;
+            return batches;
         }
     }
 
-    /** By block or by list of parts, least recently used first. */
-    private final LinkedHashMap<Object, CachedBatch> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<List<BlockPart>, WeakReference<SharedBatches>> batchesByParts = new WeakHashMap<>();
 
-    private final long maxBytes;
-    private long cachedBytes;
-
-    RowDecoder(long heapBytes) {
-        maxBytes = heapBytes / 16;
-    }
-
-    /** Returns the rows of {@code parts} as non-empty batches in the table's schema. */
-    List<Batch> decodeParts(List<BlockPart> parts) {
-        List<Batch> batches = new ArrayList<>();
-        for (int first = 0, end; first < parts.size(); first = end) {
-            end = findJoinEnd(parts, first);
-            List<BlockPart> joinedParts = List.copyOf(parts.subList(first, end));
-            Batch batch = getOrCompute(joinedParts, () -> joinParts(joinedParts));
-            if (!batch.isEmpty()) {
-                batches.add(batch);
-            }
+    /** Returns {@link InputRows#batches}. Only the event loop may call it. */
+    Supplier<List<Batch>> shareBatches(List<BlockPart> parts) {
+        WeakReference<SharedBatches> reference = batchesByParts.get(parts);
+        SharedBatches batches = reference == null ? null : reference.get();
+        if (batches == null) {
+            batches = new SharedBatches(parts);
+            batchesByParts.put(parts, new WeakReference<>(batches));
         }
         return batches;
     }
 
-    /** Drops the batches that have not been used since the last call, so that few survive a young collection. */
-    synchronized void evictIdleBatches() {
-        cache.values().removeIf(entry -> {
-            boolean isIdle = !entry.isRecentlyUsed;
-            entry.isRecentlyUsed = false;
-            cachedBytes -= isIdle ? entry.byteCount : 0;
-            return isIdle;
-        });
+    private static List<Batch> decodeParts(List<BlockPart> parts) {
+        List<Batch> batches = new ArrayList<>();
+        for (int first = 0, end; first < parts.size(); first = end) {
+            end = findJoinEnd(parts, first);
+            Batch rows = Batch.concatenate(parts.subList(first, end).stream().map(BlockPart::decodeRows).toList());
+            if (!rows.isEmpty()) {
+                RowBlock block = parts.get(first).block();
+                batches.add(block.getVersion().selection().restoreColumns(rows, block.getMapping().getSchema()));
+            }
+        }
+        return List.copyOf(batches);
     }
 
     private static int findJoinEnd(List<BlockPart> parts, int first) {
@@ -76,39 +72,5 @@ final class RowDecoder {
             }
         }
         return end;
-    }
-
-    private Batch joinParts(List<BlockPart> parts) {
-        BlockPart first = parts.getFirst();
-        // The result shares the arrays of a whole block, which must not count twice.
-        Batch rows = parts.size() == 1 && first.isWholeSpan() && first.streams() == null
-                ? first.rows().decodeBatch()
-                : Batch.concatenate(parts.stream()
-                        .map(part -> part.cutRows(getOrCompute(part.block(), part.rows()::decodeBatch)))
-                        .toList());
-        return first.block()
-                .getVersion()
-                .selection()
-                .restoreColumns(rows, first.block().getMapping().getSchema());
-    }
-
-    private Batch getOrCompute(Object key, Supplier<Batch> computation) {
-        return findOrAddEntry(key).getOrCompute(key, computation);
-    }
-
-    private synchronized CachedBatch findOrAddEntry(Object key) {
-        CachedBatch entry = cache.computeIfAbsent(key, _ -> new CachedBatch());
-        entry.isRecentlyUsed = true;
-        return entry;
-    }
-
-    private synchronized void recordSize(Object key, CachedBatch entry, long byteCount) {
-        if (entry.equals(cache.get(key))) {
-            entry.byteCount = byteCount;
-            cachedBytes += byteCount;
-        }
-        while (cachedBytes > maxBytes) {
-            cachedBytes -= cache.pollFirstEntry().getValue().byteCount;
-        }
     }
 }

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@link ScanReader#read}. It completes once all of its streams are buffered at its start. */
 final class ScanRead {
+/** The arguments of a read, and the {@link BlockFilter#minVersion} of its scan. */
+record Request(long from, long limit, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, long minVersion) {}
+
+
 
     private final long from;
     private final long limit;
@@ -34,14 +38,14 @@ final class ScanRead {
         return result;
     }
 
-    void addPartition(PartitionReader reader, BitSet streams, BlockFilter filter, boolean isBacklog) {
-        partitionReads.add(new PartitionRead(reader, new StreamSpan(streams, from, limit), filter, isBacklog, result));
+    void addPartition(PartitionInput input, Refusals refusals, BitSet streams, BlockFilter filter, boolean isBacklog) {
+        partitionReads.add(new PartitionRead(input, refusals, new StreamSpan(streams, from, limit), filter, isBacklog, result));
     }
 
     /** Tells the partitions what to fetch for this read, and after it. */
     void requestRows() {
         for (PartitionRead read : partitionReads) {
-            FetchPlanner fetches = read.reader().getInput().getFetches();
+            FetchPlanner fetches = read.input().getFetches();
             if (!result.isDone()) {
                 fetches.addWaitingRead(read);
             }
@@ -60,7 +64,7 @@ final class ScanRead {
             StepSizer sizer = new StepSizer(from, maxRowCount);
             long end = limit;
             for (PartitionRead read : partitionReads) {
-                InputBuffer buffer = read.reader().getInput().getBuffer();
+                InputBuffer buffer = read.input().getBuffer();
                 end = sizer.addBlocks(buffer, new StreamSpan(read.span().streams(), from, end), read.filter());
                 Gap gap = buffer.findGap(new StreamSpan(read.span().streams(), from, end), read.filter());
                 if (!gap.streams().isEmpty()) {
@@ -79,9 +83,8 @@ final class ScanRead {
         // Loading a spilled block can evict others, so all parts are listed first.
         List<InputBuffer.Part> parts = new ArrayList<>();
         for (PartitionRead read : partitionReads) {
-            read.reader().getRefusals().recordRead(from);
-            parts.addAll(read.reader()
-                    .getInput()
+            
+            parts.addAll(read.input()
                     .getBuffer()
                     .listParts(new StreamSpan(read.span().streams(), from, to), read.filter()));
         }

@@ -66,6 +66,9 @@ public interface ScanReader {
     CompletableFuture<InputRows> read(
             long from, long limit, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount);
 
+    /** Lets the node drop the rows before {@code time}. A later read of them fetches them again. */
+    void releaseRowsBefore(long time);
+
     /**
      * Returns an empty list if some source's input reaches this node or all streams are closed, and otherwise the cause for each
      * region: ABSENT, PAUSED or SILENT. Returns null while the first sessions are opening.

@@ -1,5 +1,7 @@
 package org.australis.dataflow.input;
 
+import org.australis.engine.plan.Expression;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.Predicate;
 import org.australis.catalog.metadata.QueryEntry;
@@ -10,10 +12,11 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.engine.plan.QueryPlan;
 
 /**
- * What one scan reads at one membership version. Stable output depends on every field but the last three.
+ * What one scan reads at one membership version. Stable output depends on every field but the last two.
  *
  * @param streams those that the catalog lists for the scan
- * @param matcher whether the scan's own condition accepts rows of a stream
+ * @param streamPredicate the scan's own condition on streams, if it has one
+ * @param matcher whether that condition accepts rows of a stream
  * @param isFinal whether the scan has ended with its streams, and ignores later streams and fences
  * @param rowsEnd later rows cannot affect the span of the query's version
  * @param selection without a restriction of streams, which the reader applies itself
@@ -23,11 +26,11 @@ record ScanScope(
         long queryId,
         TableEntry table,
         List<TableEntry.Stream> streams,
-        Predicate<TableEntry.Stream> matcher,
+        @Nullable Expression streamPredicate, Predicate<TableEntry.Stream> matcher,
         boolean isFinal,
         long rowsEnd,
         Selection selection,
-        long lookback,
+        
         long deadlineNanos,
         boolean isUrgent) {
     static ScanScope describeScan(DeployedQuery query, int scan) {
@@ -37,11 +40,11 @@ record ScanScope(
                 entry.id(),
                 table,
                 query.getStreams().scans().get(scan).streams(),
-                stream -> query.matchesStream(scan, stream),
+                query.getScan(scan).streamPredicate(), stream -> query.matchesStream(scan, stream),
                 entry.scans().get(scan).lastMembershipVersion() < table.membershipVersion(),
                 entry.span().to(),
                 query.getSelection(scan).withStreams(null),
-                query.getScan(scan).lookback(),
+                
                 entry.stages()
                         .get(query.findConsumerStage(new QueryPlan.StageInput(true, scan)))
                         .deadlineNanos(),

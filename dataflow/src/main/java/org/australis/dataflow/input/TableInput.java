@@ -1,5 +1,12 @@
 package org.australis.dataflow.input;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import org.australis.engine.plan.Expression;
+import java.util.function.ToLongFunction;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,10 +24,15 @@ import org.australis.transport.Endpoint;
  * union of theirs.
  */
 final class TableInput {
-    private final Endpoint endpoint;
+    /** What the scans of a {@link ReaderGroup} have in common. */
+private record GroupKey(BitSet streams, long membershipVersion, @Nullable Expression streamPredicate, boolean isFinal, long deadlineNanos) {}
+
+private final Endpoint endpoint;
     private final MemberDirectory directory;
     private final InputResources resources;
-    private final List<TableReader> readers = new ArrayList<>();
+    private final Map<GroupKey, ReaderGroup> groupsByKey = new HashMap<>();
+private final Map<ReaderGroup, List<TableReader>> readersByGroup = new LinkedHashMap<>();
+private final Set<TableReader> waitingReaders = new LinkedHashSet<>();
     private final Map<String, PartitionInput> partitionsByRegion = new TreeMap<>();
     private final CoalescedTask changeReporter;
     private final CoalescedTask fetchStarter;
@@ -44,31 +56,32 @@ final class TableInput {
     ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
         applyTable(scope.table());
         updateDemand(
-                Stream.concat(readers.stream().map(TableReader::getScope), Stream.of(scope))
+                Stream.concat(listScopes().stream(), Stream.of(scope))
                         .toList(),
                 demand.version().selection().contains(scope.selection()));
-        Map<String, BitSet> streamsByRegion = new TreeMap<>();
-        scope.streams()
-                .forEach(stream -> streamsByRegion
-                        .computeIfAbsent(stream.region(), _ -> new BitSet())
-                        .set(table.findIndex(stream)));
-        List<PartitionReader> partitionReaders = new ArrayList<>();
-        streamsByRegion.forEach((region, streams) -> partitionReaders.add(openPartitionReader(
-                partitionsByRegion.computeIfAbsent(region, this::createPartition), scope, streams, listener)));
-        readers.add(new TableReader(
-                endpoint.environment().clock(),
-                this,
-                scope,
-                partitionReaders,
-                demand.version().number(),
-                resources,
-                listener));
+        BitSet streams = new BitSet();
+        scope.streams().forEach(stream -> streams.set(table.findIndex(stream)));
+        ReaderGroup group = groupsByKey.computeIfAbsent(
+            new GroupKey(streams, scope.table().membershipVersion(), scope.streamPredicate(), scope.isFinal(), scope.deadlineNanos()), _ -> createGroup(scope));
+        TableReader reader = new TableReader(this, scope, group, demand.version().number(), resources, listener);
+        readersByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(reader);
+        group.addListener(listener);
+        updateCandidates();
         changeReporter.scheduleRun();
-        return readers.getLast();
+        return reader;
     }
 
-    void removeReader(TableReader reader) {
-        readers.remove(reader);
+    /** Has each change complete the reads of {@code reader}, until none is pending. */
+    void addWaitingReader(TableReader reader) {
+        waitingReaders.add(reader);
+    }
+
+    void removeReader(TableReader reader, ReaderGroup group, ScanReader.Listener listener) {
+        List<TableReader> readers = readersByGroup.get(group);
+        if (readers != null && readers.remove(reader) && group.removeListener(listener)) {
+            readersByGroup.remove(group);
+            groupsByKey.values().remove(group);
+        }
         releaseNanos = Math.min(
                 releaseNanos, endpoint.monotonicNanos() + endpoint.timeouts().sessionTimeoutNanos());
     }
@@ -80,17 +93,17 @@ final class TableInput {
         }
     }
 
-    /** Reads the members of each partition again. */
-    void updateCandidates() {
-        partitionsByRegion.values().forEach(this::updateCandidates);
-    }
+/** Reads the members of each partition again. The chains of a query prefer the same one, which then encodes equal selections once. */
+void updateCandidates() {
+ findMinimums(reader -> reader.getScope().queryId()).forEach((partition, queryId) -> partition.getLinks().setCandidates(directory.listCandidates(partition.getId(), queryId)));
+}
 
     void scheduleFetches() {
         fetchStarter.scheduleRun();
     }
 
     boolean isUnused() {
-        return readers.isEmpty() && partitionsByRegion.isEmpty();
+        return readersByGroup.isEmpty() && partitionsByRegion.isEmpty();
     }
 
     /** Runs the timeouts. Call it once per heartbeat interval. */
@@ -102,7 +115,9 @@ final class TableInput {
         for (PartitionInput partition : partitionsByRegion.values()) {
             dueFrontier = Math.max(dueFrontier, partition.getLiveSpans().findLastSentBy(now - demand.overdueNanos()));
         }
-        partitionsByRegion.values().forEach(partition -> partition.poll(now, dueFrontier));
+        Map<PartitionInput, Long> neededFrom = findMinimums(TableReader::getNeededFrom);
+partitionsByRegion.values().forEach(partition -> partition.poll(now, neededFrom.getOrDefault(partition, Timestamps.BEGINNING), dueFrontier));
+readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
         startFetches();
     }
 
@@ -114,33 +129,32 @@ final class TableInput {
                 demand,
                 resources.memory(),
                 changeReporter::scheduleRun);
-        endpoint.scheduler().execute(() -> partition.poll(endpoint.monotonicNanos(), dueFrontier));
+        endpoint.scheduler().execute(() -> partition.poll(endpoint.monotonicNanos(), Timestamps.BEGINNING, dueFrontier));
         return partition;
     }
 
-    private PartitionReader openPartitionReader(
-            PartitionInput partition, ScanScope scope, BitSet streams, ScanReader.Listener listener) {
-        PartitionReader reader =
-                new PartitionReader(endpoint.environment().clock(), scope, partition, streams, listener);
-        partition.addReader(reader);
-        updateCandidates(partition);
-        List<LiveSpans.Entry> recentSpans = partition.getLiveSpans().listEntries();
-        endpoint.scheduler().execute(() -> {
-            if (partition.getReaders().contains(reader)) {
-                recentSpans.forEach(entry -> reader.replayLiveSpan(entry.span(), entry.originNanos()));
-            }
-        });
-        return reader;
-    }
+private ReaderGroup createGroup(ScanScope scope) {
+ Map<String, BitSet> streamsByRegion = new TreeMap<>();
+ scope.streams().forEach(stream -> streamsByRegion.computeIfAbsent(stream.region(), _ -> new BitSet()).set(table.findIndex(stream)));
+ Map<PartitionInput, BitSet> streamsByPartition = new LinkedHashMap<>();
+ streamsByRegion.forEach((region, streams) -> streamsByPartition.put(partitionsByRegion.computeIfAbsent(region, this::createPartition), streams));
+ return new ReaderGroup(endpoint, scope, streamsByPartition);
+}
 
-    /** The chains of a query prefer the same member, which then encodes equal selections once. */
-    private void updateCandidates(PartitionInput partition) {
-        partition.getReaders().stream()
-                .mapToLong(PartitionReader::getQueryId)
-                .min()
-                .ifPresent(queryId ->
-                        partition.getLinks().setCandidates(directory.listCandidates(partition.getId(), queryId)));
-    }
+/** Returns the smallest value among the readers of each partition that has any. */
+private Map<PartitionInput, Long> findMinimums(ToLongFunction<TableReader> valueGetter) {
+ Map<PartitionInput, Long> minimums = new LinkedHashMap<>();
+ readersByGroup.forEach((group, readers) -> {
+  long minimum = Long.MAX_VALUE;
+  for (TableReader reader : readers) {minimum = Math.min(minimum, valueGetter.applyAsLong(reader));}
+  for (PartitionReader partition : group.getPartitions()) {minimums.merge(partition.getInput(), minimum, Math::min);}
+ });
+ return minimums;
+}
+
+private List<ScanScope> listScopes() {
+ return readersByGroup.values().stream().flatMap(List::stream).map(TableReader::getScope).toList();
+}
 
     private void releaseUnusedInput() {
         releaseNanos = Long.MAX_VALUE;
@@ -149,8 +163,7 @@ final class TableInput {
                 .toList();
         partitionsByRegion.values().removeAll(unusedPartitions);
         unusedPartitions.forEach(PartitionInput::close);
-        if (!readers.isEmpty()) {
-            List<ScanScope> scopes = readers.stream().map(TableReader::getScope).toList();
+        if (!readersByGroup.isEmpty()) { List<ScanScope> scopes = listScopes();
             updateDemand(
                     scopes, uniteSelections(scopes).contains(demand.version().selection()));
         }
@@ -188,8 +201,10 @@ final class TableInput {
     }
 
     private void reportChange() {
-        List.copyOf(readers).forEach(TableReader::completeReads);
-        readers.forEach(TableReader::reportChange);
+        for (TableReader reader : List.copyOf(waitingReaders)) {
+ if (!reader.completeReads()) {waitingReaders.remove(reader);}
+}
+readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
         startFetches();
     }
 

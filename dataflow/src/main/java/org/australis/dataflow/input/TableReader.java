@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import org.australis.core.io.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,72 +16,58 @@ import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ScanReader} of a node: it combines one {@link PartitionReader} per region. */
+/** The {@link ScanReader} of a node. Its {@link ReaderGroup} holds all that does not depend on the scan's selection and cursors. */
 final class TableReader implements ScanReader {
     private final TableInput input;
     private final ScanScope scope;
+    private final ReaderGroup group;
     private final InputResources resources;
     private final Listener listener;
     private final long minVersion;
     private final List<PartitionReader> partitions;
-    private final BitSet streams = new BitSet();
-    private final BitSet rejectedStreams = new BitSet();
-    private final StallClassifier stallClassifier;
+
+    /** Parallel to {@link #partitions}. */
+    private final List<Refusals> refusals;
+
     private final List<ScanRead> pendingReads = new ArrayList<>();
+    private long neededFrom = Timestamps.BEGINNING;
+    private boolean hasFetched;
 
     /** {@code minVersion} is the number of a {@link SelectionVersion} that contains the scan's selection. */
-    TableReader(
-            Clock clock,
-            TableInput input,
-            ScanScope scope,
-            List<PartitionReader> partitions,
-            long minVersion,
-            InputResources resources,
-            Listener listener) {
+    TableReader(TableInput input, ScanScope scope, ReaderGroup group, long minVersion, InputResources resources, Listener listener) {
         this.input = input;
         this.scope = scope;
-        this.partitions = partitions;
+        this.group = group;
         this.minVersion = minVersion;
         this.resources = resources;
         this.listener = listener;
-        stallClassifier = new StallClassifier(clock, scope, partitions);
-        partitions.forEach(partition -> streams.or(partition.getStreams()));
-        List<TableEntry.Stream> tableStreams = scope.table().streams();
-        for (int index = streams.nextClearBit(0);
-                index < tableStreams.size();
-                index = streams.nextClearBit(index + 1)) {
-            rejectedStreams.set(index, !scope.matcher().test(tableStreams.get(index)));
-        }
+        partitions = group.getPartitions();
+        refusals = partitions.stream().map(partition -> new Refusals(partition.getInput().getLinks())).toList();
     }
 
     ScanScope getScope() {
         return scope;
     }
 
-    /** Completes the reads whose rows have arrived. Their callbacks may call any reader. */
-    void completeReads() {
-        if (!pendingReads.isEmpty()) {
-            List.copyOf(pendingReads).forEach(ScanRead::tryComplete);
-            pendingReads.removeIf(read -> read.getResult().isDone());
-        }
+    long getNeededFrom() {
+        return neededFrom;
     }
 
-    void reportChange() {
-        listener.onChange();
+    /** Completes the reads whose rows have arrived, and returns whether others remain. Their callbacks may call any reader. */
+    boolean completeReads() {
+        List.copyOf(pendingReads).forEach(ScanRead::tryComplete);
+        pendingReads.removeIf(read -> read.getResult().isDone());
+        return !pendingReads.isEmpty();
     }
 
     @Override
     public BitSet getStreams() {
-        return streams;
+        return group.getStreams();
     }
 
     @Override
     public long getStableFrontier() {
-        long frontier = Timestamps.END;
-        for (PartitionReader partition : partitions) {
-            frontier = Math.min(frontier, partition.getStableFrontier());
-        }
-        return frontier;
+        return group.getStableFrontier();
     }
 
     @Override
@@ -118,68 +105,41 @@ final class TableReader implements ScanReader {
         return result;
     }
 
-    @Override
-    public InputCoverage findCoverage(long from, long limit) {
-        if (from >= scope.rowsEnd()) {
-            return new InputCoverage(limit, streams, new BitSet());
-        }
-        BlockFilter filter = new BlockFilter(minVersion, false);
-        long to = Math.min(limit, scope.rowsEnd());
-        BitSet buffered = new BitSet(streams.length());
-        BitSet fetchable = new BitSet(streams.length());
-        for (PartitionReader partition : partitions) {
-            InputCoverage coverage = partition.findCoverage(from, to, filter);
-            to = coverage.to();
-            buffered.or(coverage.buffered());
-            fetchable.or(coverage.fetchable());
-        }
-        return new InputCoverage(to, buffered, fetchable);
-    }
+@Override
+public InputCoverage findCoverage(long from, long limit) {
+ return from >= scope.rowsEnd() ? new InputCoverage(limit, getStreams(), BitSets.EMPTY) : group.findCoverage(from, Math.min(limit, scope.rowsEnd()), minVersion);
+}
 
-    @Override
+@Override
     public CompletableFuture<InputRows> read(
-            long from, long limit, BitSet readStreams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount) {
+            long from, long limit, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount) {
         if (from >= limit) {
             throw new IllegalArgumentException("cannot read the empty span " + new Span(from, limit));
         }
-        boolean readsAllStreams = readStreams.equals(streams);
         boolean needsRows = from < scope.rowsEnd();
-        ScanRead read = new ScanRead(
-                from, needsRows ? Math.min(limit, scope.rowsEnd()) : limit, maxRowCount, rejectedStreams, resources);
-        BlockFilter filter = new BlockFilter(minVersion, isCommittedOnly);
-        for (PartitionReader partition : partitions) {
-            if (isCommittedOnly) {
-                partition.recordCommittedRead(from);
-            }
-            if (needsRows && partition.getStreams().intersects(readStreams)) {
-                read.addPartition(
-                        partition,
-                        readsAllStreams
-                                ? partition.getStreams()
-                                : BitSets.intersectSets(partition.getStreams(), readStreams),
-                        filter,
-                        isBacklog);
-            }
+        ScanRead.Request request = new ScanRead.Request(from, needsRows ? Math.min(limit, scope.rowsEnd()) : limit,
+            needsRows ? streams : BitSets.EMPTY, isCommittedOnly, isBacklog, maxRowCount, group.normalizeVersion(minVersion));
+        InputRows rows = group.findRows(request);
+        CompletableFuture<InputRows> result = rows == null ? startRead(request) : CompletableFuture.completedFuture(rows);
+        if (hasFetched) {
+            Futures.addCallbacks(result, _ -> refusals.forEach(refusal -> refusal.recordRead(from)), _ -> {});
         }
-        boolean isComplete = read.tryComplete();
-        if (!isComplete) {
-            pendingReads.add(read);
-        }
-        if (!isComplete || isBacklog) {
-            read.requestRows();
-            input.scheduleFetches();
-        }
-        return read.getResult();
+        return result;
+    }
+
+    @Override
+    public void releaseRowsBefore(long time) {
+        neededFrom = time;
     }
 
     @Override
     public @Nullable List<MissingInput> findStallCause() {
-        return stallClassifier.findStallCause();
+        return group.getStallClassifier().findStallCause();
     }
 
     @Override
     public boolean isTrimmed(long time) {
-        return partitions.stream().anyMatch(partition -> partition.getRefusals().isTrimmed(time));
+        return refusals.stream().anyMatch(refusal -> refusal.isTrimmed(time));
     }
 
     @Override
@@ -189,8 +149,7 @@ final class TableReader implements ScanReader {
 
     @Override
     public long findRetainedFrom() {
-        return partitions.stream()
-                .mapToLong(partition -> partition.getRefusals().findRetainedFrom())
+        return refusals.stream().mapToLong(Refusals::findRetainedFrom)
                 .reduce(Timestamps.BEGINNING, Math::max);
     }
 
@@ -201,10 +160,34 @@ final class TableReader implements ScanReader {
         partitions.forEach(reader -> reader.getInput().addCheckpointReport(report));
     }
 
-    @Override
-    public void close() {
-        partitions.forEach(partition -> partition.getInput().removeReader(partition));
-        input.removeReader(this);
-        List.copyOf(pendingReads).forEach(read -> read.getResult().cancel(false));
-    }
+@Override
+public void close() {
+ input.removeReader(this, group, listener);
+ List.copyOf(pendingReads).forEach(read -> read.getResult().cancel(false));
+}
+
+private CompletableFuture<InputRows> startRead(ScanRead.Request request) {
+ ScanRead read = new ScanRead(request.from(), request.limit(), request.maxRowCount(), group.getRejectedStreams(), resources);
+ BlockFilter filter = new BlockFilter(minVersion, request.isCommittedOnly());
+ boolean readsAllStreams = request.streams().equals(getStreams());
+ for (int index = 0; index < partitions.size(); index++) {
+  BitSet streams = partitions.get(index).getStreams();
+  if (streams.intersects(request.streams())) {
+   read.addPartition(partitions.get(index).getInput(), refusals.get(index), readsAllStreams ? streams : BitSets.intersectSets(streams, request.streams()), filter, request.isBacklog());
+  }
+ }
+ boolean isComplete = read.tryComplete();
+ if (isComplete) {
+  group.recordRows(request, read.getResult().resultNow());
+ } else {
+  hasFetched = true;
+  pendingReads.add(read);
+  input.addWaitingReader(this);
+ }
+ if (!isComplete || request.isBacklog()) {
+  read.requestRows();
+  input.scheduleFetches();
+ }
+ return read.getResult();
+}
 }

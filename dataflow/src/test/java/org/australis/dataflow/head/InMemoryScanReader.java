@@ -145,5 +145,8 @@ final class InMemoryScanReader implements ScanReader {
     public void reportCheckpoint(int stage, int partition, long time) {}
 
     @Override
-    public void close() {}
+public void releaseRowsBefore(long time) {}
+
+@Override
+public void close() {}
 }

@@ -192,7 +192,7 @@ final class InputCluster {
     /** Opens a reader of all streams, with a deadline of 2 s. */
     ScanReader openReader(Selection selection, boolean isUrgent) {
         ScanScope scope = new ScanScope(
-                1, table, table.streams(), _ -> true, false, Timestamps.END, selection, 0, 2 * SECOND, isUrgent);
+                1, table, table.streams(), null, _ -> true, false, Timestamps.END, selection, 2 * SECOND, isUrgent);
         return service.openReader(scope, new ScanReader.Listener() {
             @Override
             public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {

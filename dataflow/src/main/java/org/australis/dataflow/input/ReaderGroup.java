@@ -1,0 +1,234 @@
+package org.australis.dataflow.input;
+
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import org.australis.core.time.Timestamps;
+import org.australis.core.io.Clock;
+import java.util.Map;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.transport.Endpoint;
+import org.australis.core.time.Span;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import org.australis.catalog.metadata.TableEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the scans of equal streams share: their frontiers, their live spans and the results of their lookups. A message from a member
+ * costs work per group, not per scan.
+ *
+ * <p>The scans learn of changes when the slowest partition advances, since only then can they step, and otherwise once per heartbeat
+ * interval.
+ */
+final class ReaderGroup implements PartitionReader.Listener {
+    /** Spans whose origins differ by less than this fraction of the deadline are reported as one. */
+    private static final int ORIGIN_TOLERANCE_DIVISOR = 40;
+
+    private record CoverageKey(long from, long limit, long minVersion) {}
+
+    private record LiveSpan(BitSet streams, long originNanos) {}
+
+    private final Endpoint endpoint;
+    private final ScanScope scope;
+    private final List<PartitionReader> partitions = new ArrayList<>();
+    private final BitSet streams = new BitSet();
+    private final BitSet rejectedStreams = new BitSet();
+    private final StallClassifier stallClassifier;
+    private final List<ScanReader.Listener> listeners = new ArrayList<>();
+
+    /** Those that have yet to get the recent spans. */
+    private final List<ScanReader.Listener> newListeners = new ArrayList<>();
+
+    private final Map<Span, List<LiveSpan>> unreportedSpans = new LinkedHashMap<>();
+
+    /** The results since the last change. */
+    private final Map<CoverageKey, InputCoverage> coverages = new HashMap<>();
+
+    private final Map<ScanRead.Request, InputRows> rowsByRequest = new HashMap<>();
+    private long oldestVersion = -1;
+    private long stableFrontier;
+    private long liveFrontier = Timestamps.BEGINNING;
+    private long nextReportNanos = Long.MIN_VALUE;
+    private boolean hasChanged;
+
+    /** {@code scope} is that of any scan of the group. */
+    ReaderGroup(Endpoint endpoint, ScanScope scope, Map<PartitionInput, BitSet> streamsByPartition) {
+        this.endpoint = endpoint;
+        this.scope = scope;
+        Clock clock = endpoint.environment().clock();
+        streamsByPartition.forEach((input, partitionStreams) -> {
+            streams.or(partitionStreams);
+            partitions.add(new PartitionReader(clock, scope, input, partitionStreams, this));
+            input.addReader(partitions.getLast());
+        });
+        stallClassifier = new StallClassifier(clock, scope, partitions);
+        List<TableEntry.Stream> tableStreams = scope.table().streams();
+        for (int index = streams.nextClearBit(0); index < tableStreams.size(); index = streams.nextClearBit(index + 1)) {
+            rejectedStreams.set(index, !scope.matcher().test(tableStreams.get(index)));
+        }
+        stableFrontier = findStableFrontier();
+    }
+
+    List<PartitionReader> getPartitions() {
+        return partitions;
+    }
+
+    BitSet getStreams() {
+        return streams;
+    }
+
+    /** Returns the other streams of the table whose rows the scans' own condition rejects. */
+    BitSet getRejectedStreams() {
+        return rejectedStreams;
+    }
+
+    StallClassifier getStallClassifier() {
+        return stallClassifier;
+    }
+
+    /** Returns the frontier as of the last report, so the live spans before it have been reported. */
+    long getStableFrontier() {
+        return stableFrontier;
+    }
+
+    void addListener(ScanReader.Listener listener) {
+        newListeners.add(listener);
+        hasChanged = true;
+        nextReportNanos = Long.MIN_VALUE;
+    }
+
+    /** Returns whether that was the last listener, which closes the group. */
+    boolean removeListener(ScanReader.Listener listener) {
+        listeners.remove(listener);
+        newListeners.remove(listener);
+        boolean isUnused = listeners.isEmpty() && newListeners.isEmpty();
+        if (isUnused) {
+            partitions.forEach(partition -> partition.getInput().removeReader(partition));
+        }
+        return isUnused;
+    }
+
+    /** Returns the same value for all selection versions that accept every buffered block. */
+    long normalizeVersion(long minVersion) {
+        if (oldestVersion < 0) {
+            oldestVersion = Long.MAX_VALUE;
+            for (PartitionReader partition : partitions) {
+                oldestVersion = Math.min(oldestVersion, partition.getInput().getBuffer().findFirstVersion(0));
+            }
+        }
+        return Math.max(minVersion, oldestVersion);
+    }
+
+    /** See {@link ScanReader#findCoverage}. */
+    InputCoverage findCoverage(long from, long limit, long minVersion) {
+        return coverages.computeIfAbsent(new CoverageKey(from, limit, normalizeVersion(minVersion)), this::computeCoverage);
+    }
+
+    /** Returns the result of an equal read that found its rows buffered, unless the input has changed since. */
+    @Nullable
+    InputRows findRows(ScanRead.Request request) {
+        return rowsByRequest.get(request);
+    }
+
+    void recordRows(ScanRead.Request request, InputRows rows) {
+        rowsByRequest.put(request, rows);
+    }
+
+    /** Tells the scans what has changed, if that is due. */
+    void reportChanges() {
+        if (!hasChanged) {
+            return;
+        }
+        long now = endpoint.monotonicNanos();
+        long newStableFrontier = findStableFrontier();
+        long newLiveFrontier = findLiveFrontier(now - endpoint.timeouts().failureTimeoutNanos());
+        if (now < nextReportNanos && newStableFrontier == stableFrontier && newLiveFrontier == liveFrontier) {
+            return;
+        }
+        hasChanged = false;
+        nextReportNanos = scope.isUrgent() ? now : now + endpoint.timeouts().heartbeatIntervalNanos();
+        stableFrontier = newStableFrontier;
+        liveFrontier = newLiveFrontier;
+        reportLiveSpans(listeners);
+        if (!newListeners.isEmpty()) {
+            partitions.forEach(PartitionReader::repeatLiveSpans);
+            reportLiveSpans(newListeners);
+            listeners.addAll(newListeners);
+            newListeners.clear();
+        }
+        listeners.forEach(ScanReader.Listener::onChange);
+    }
+
+    @Override
+    public void onLiveSpan(BitSet spanStreams, Span span, long originNanos) {
+        if (endpoint.monotonicNanos() - originNanos > scope.deadlineNanos() / 2) {
+            nextReportNanos = Long.MIN_VALUE;
+        }
+        List<LiveSpan> spans = unreportedSpans.computeIfAbsent(span, _ -> new ArrayList<>(1));
+        LiveSpan joined = spans.isEmpty() ? null : spans.getLast();
+        if (joined != null && Math.abs(originNanos - joined.originNanos()) < scope.deadlineNanos() / ORIGIN_TOLERANCE_DIVISOR) {
+            joined.streams().or(spanStreams);
+            spans.set(spans.size() - 1, new LiveSpan(joined.streams(), Math.min(originNanos, joined.originNanos())));
+        } else {
+            spans.add(new LiveSpan(BitSets.copySet(spanStreams), originNanos));
+        }
+    }
+
+    @Override
+    public void onChange() {
+        hasChanged = true;
+        clearResults();
+    }
+
+    @Override
+    public void clearResults() {
+        coverages.clear();
+        rowsByRequest.clear();
+        oldestVersion = -1;
+    }
+
+    private void reportLiveSpans(List<ScanReader.Listener> receivers) {
+        unreportedSpans.forEach((span, parts) -> {
+            for (LiveSpan part : parts) {
+                for (ScanReader.Listener receiver : receivers) {
+                    receiver.onLiveSpan(part.streams(), span.from(), span.to(), part.originNanos());
+                }
+            }
+        });
+        unreportedSpans.clear();
+    }
+
+    private long findStableFrontier() {
+        long frontier = Timestamps.END;
+        for (PartitionReader partition : partitions) {
+            frontier = Math.min(frontier, partition.getStableFrontier());
+        }
+        return frontier;
+    }
+
+    /** Returns the smallest live frontier of the partitions that have made progress since {@code minProgressNanos}. */
+    private long findLiveFrontier(long minProgressNanos) {
+        long frontier = Timestamps.END;
+        for (PartitionReader partition : partitions) {
+            if (partition.getLastProgressNanos() >= minProgressNanos) {
+                frontier = Math.min(frontier, partition.getLiveFrontier());
+            }
+        }
+        return frontier;
+    }
+
+    private InputCoverage computeCoverage(CoverageKey key) {
+        BlockFilter filter = new BlockFilter(key.minVersion(), false);
+        long to = key.limit();
+        BitSet buffered = new BitSet(streams.length());
+        BitSet fetchable = new BitSet();
+        for (PartitionReader partition : partitions) {
+            InputCoverage coverage = partition.findCoverage(key.from(), to, filter);
+            to = coverage.to();
+            buffered.or(coverage.buffered());
+            fetchable.or(coverage.fetchable());
+        }
+        return new InputCoverage(to, buffered, fetchable);
+    }
+}
