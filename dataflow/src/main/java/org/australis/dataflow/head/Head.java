@@ -122,7 +122,7 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public boolean isStepRunning() {
-        return driver.getExecutor().isRunning(states.getStableState().getProgram());
+        return driver.getExecutor().isRunning(states.getStableState());
     }
 
     @Override
@@ -246,9 +246,7 @@ final class Head implements StageRun, LaneMemory.Holder {
     /** Returns whether no output is produced although input arrives: one step outlasts {@code max_delay}, or a tentative one has failed. */
     private boolean isOutputSuspended() {
         return lanes.isOutputSuspended()
-                || driver.getExecutor()
-                                .getRunningNanos(
-                                        states.getState(lanes.getForemostLane()).getProgram())
+                || driver.getExecutor().getRunningNanos(states.getState(lanes.getForemostLane()))
                         > query.getEntry().maxDelayNanos();
     }
 

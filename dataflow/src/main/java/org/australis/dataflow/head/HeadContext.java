@@ -2,13 +2,15 @@ package org.australis.dataflow.head;
 
 import org.australis.core.io.Environment;
 import org.australis.dataflow.input.InputProvider;
+import org.australis.dataflow.step.LoopBudget;
 import org.australis.dataflow.step.StepResources;
 
-/** What the heads of one node share. */
+/** What the heads of one node share, and the {@code ticker} of one of them. */
 record HeadContext(
         Environment environment,
         StepResources resources,
         HeadTicker ticker,
+        LoopBudget loopBudget,
         BacklogAdmission admission,
         InputProvider input) {
     HeadContext(Environment environment, StepResources resources, InputProvider input) {
@@ -16,7 +18,13 @@ record HeadContext(
                 environment,
                 resources,
                 new HeadTicker(environment),
+                new LoopBudget(environment),
                 new BacklogAdmission(environment, resources.memory()),
                 input);
+    }
+
+    /** Returns the context of another head. */
+    HeadContext withNewTicker() {
+        return new HeadContext(environment, resources, new HeadTicker(environment), loopBudget, admission, input);
     }
 }

@@ -24,7 +24,7 @@ public final class HeadHost {
     public StageRuntime createRuntime(DeployedQuery query) {
         ScanErrorCounter scanErrors =
                 scanErrorsByQuery.computeIfAbsent(query.getEntry().id(), _ -> new ScanErrorCounter());
-        return (program, state, output) -> new Head(context, query, program, state, output, scanErrors);
+        return (program, state, output) -> new Head(context.withNewTicker(), query, program, state, output, scanErrors);
     }
 
     public List<ScanErrors> listScanErrors() {

@@ -11,7 +11,7 @@ import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.plan.OutputGrid;
 import org.australis.engine.plan.QueryPlan;
 
-/** The scans that the lanes of a head run, by port, and the stage that they run or omit. Instances are compared by identity. */
+/** The scans that the lanes of a head run, by port, and the stage that they run or omit.  */
 final class HeadProgram {
     /**
      * One scan.
@@ -82,11 +82,6 @@ final class HeadProgram {
 
     boolean runsStage() {
         return runsStage;
-    }
-
-    /** Returns an equal program that may run concurrently with this one. */
-    HeadProgram recompile() {
-        return new HeadProgram(stage, partition, scans, runsStage);
     }
 
     /** Returns how far back the table rows of {@code port} can affect the output, or {@code Timestamps.END}. */

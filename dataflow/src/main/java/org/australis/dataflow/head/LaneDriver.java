@@ -119,6 +119,7 @@ final class LaneDriver implements StepExecutor.Listener {
             confirmer.advanceClock(now);
             runStateWaiters();
             confirmOutput();
+            union.getInputs().releaseRowsBefore(lanes.findMinCursor());
             if (states.getStableState().getProgram().runsStage()) {
                 policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
             }
@@ -141,7 +142,7 @@ final class LaneDriver implements StepExecutor.Listener {
         isClosed = true;
         LaneState stable = states.getStableState();
         stable.abandonStep();
-        if (executor.isRunning(stable.getProgram())) {
+        if (executor.isRunning(stable)) {
             stable.discard();
         }
         executor.cancelSteps();
@@ -157,10 +158,7 @@ final class LaneDriver implements StepExecutor.Listener {
     }
 
     @Override
-    public void prepareChunk(LaneStep step, boolean isBacklog) {
-        if (isBacklog) {
-            states.separateProgram(step.getState());
-        }
+    public void prepareChunk(LaneStep step) {
         WorkMeter.Purpose purpose = step.getLane().equals(lanes.getForemostLane())
                 ? WorkMeter.Purpose.TENTATIVE
                 : WorkMeter.Purpose.REVISION;
@@ -223,7 +221,7 @@ final class LaneDriver implements StepExecutor.Listener {
         while (!isClosed
                 && !stateWaiters.isEmpty()
                 && states.getStableState().isUsable()
-                && !executor.isRunning(states.getStableState().getProgram())) {
+                && !executor.isRunning(states.getStableState())) {
             stateWaiters.remove().run();
         }
     }
@@ -278,7 +276,7 @@ final class LaneDriver implements StepExecutor.Listener {
         }
         Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
         long limit = Math.min(
-                policy.findStepLimit(lane),
+                policy.findStepLimit(lane, plan),
                 isStable(lane) ? findStableStepLimit() : state.getLabeler().getExpiry());
         limit = union.getHooks().limitStep(lane, Math.min(limit, plan.limit()));
         if (limit <= plan.from()) {
@@ -333,9 +331,10 @@ final class LaneDriver implements StepExecutor.Listener {
     private void publishOutput(LaneState state, EncodedBucket bucket, ErrorCounts errors) {
         long from = bucket.bucket().from();
         boolean isFirstVersion = from >= output.getFeeds().getFirst().getLiveFrontier();
+        long resultTime = policy.findFirstResultTime(from, bucket.bucket().to());
         long originNanos = isFirstVersion
-                ? union.getTimeline().findOrigin(from)
-                : union.getDeadlines().findLastOrigin(from);
+                ? union.getTimeline().findOrigin(resultTime)
+                : union.getDeadlines().findLastOrigin(resultTime);
         newestOutputOriginNanos = Math.max(newestOutputOriginNanos, originNanos);
         if (isStable(state.getLane())) {
             state.setErrorCount(state.getErrorCount() + errors.stageErrorCount());

@@ -15,13 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one lane: a pipeline for each scan, and the stage's pipeline that reads them. Each has its own cursor, because
- * each can end a chunk early, and a scan warms up before the stage's cursor. One thread at a time may use the instances of one
- * {@link HeadProgram}.
+ * each can end a chunk early, and a scan warms up before the stage's cursor. One thread at a time may use an instance.
  */
 final class LaneOperators {
     private final BufferedPipeline stage;
     private final List<BufferedPipeline> scans;
-    private HeadProgram program;
+    private final HeadProgram program;
     private List<EncodedBucket> scanOutput = List.of();
 
     /**
@@ -71,11 +70,6 @@ final class LaneOperators {
                                 ? empty.scans.get(port)
                                 : scans.get(port).createFork())
                         .toList());
-    }
-
-    /** Lets these operators run concurrently with those of other lanes. */
-    void separateProgram() {
-        program = program.recompile();
     }
 
     HeadProgram getProgram() {

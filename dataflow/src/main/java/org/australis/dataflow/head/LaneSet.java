@@ -98,6 +98,15 @@ final class LaneSet {
         return lanes.getLast();
     }
 
+    /** Returns the time before which no lane reads, nor any that is forked later. */
+    long findMinCursor() {
+        long cursor = Timestamps.END;
+        for (Lane lane : lanes) {
+            cursor = Math.min(cursor, lane.getCursor());
+        }
+        return cursor;
+    }
+
     /** Returns whether input beyond the stable output is past its deadline. Tentative lanes pause while none is. */
     boolean isStableLaneLate() {
         return getStableLane().getFrontier() < overdueFrontier;

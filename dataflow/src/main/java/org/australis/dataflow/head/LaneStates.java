@@ -95,17 +95,6 @@ final class LaneStates implements LaneSet.Listener {
         lanes.skipStableOutput(cursor, frontier);
     }
 
-    /** Makes {@code state} the only one of its program. */
-    void separateProgram(LaneState state) {
-        if (!state.isStepStarted()
-                && statesByLane.values().stream()
-                        .anyMatch(other ->
-                                !other.equals(state) && other.getProgram().equals(state.getProgram()))) {
-            state.getOperators().separateProgram();
-            state.measureOperators();
-        }
-    }
-
     void discardTentativeLanes() {
         lanes.getLanes().stream().skip(1).forEach(lanes::discardLane);
     }
@@ -119,7 +108,7 @@ final class LaneStates implements LaneSet.Listener {
             return false;
         }
         LaneOperators operators = fork.startsEmpty()
-                ? LaneOperators.createEmpty(parentState.getProgram().recompile(), fork.outputFrom(), fork.start())
+                ? LaneOperators.createEmpty(parentState.getProgram(), fork.outputFrom(), fork.start())
                 : tryForkOperators(parentState, fork);
         if (operators != null) {
             LOG.trace("{} forks {} from {}", parentState.getProgram().getStage().name(), child, parent);
@@ -136,7 +125,7 @@ final class LaneStates implements LaneSet.Listener {
     @Override
     public boolean trySnapshot(Lane lane, Lane snapshot) {
         LaneState state = getState(lane);
-        if (executor.isRunning(state.getProgram()) || !memory.hasCapacityForSnapshot(state.getStateBytes())) {
+        if (executor.isRunning(state) || !memory.hasCapacityForSnapshot(state.getStateBytes())) {
             return false;
         }
         statesByLane.put(
@@ -156,7 +145,7 @@ final class LaneStates implements LaneSet.Listener {
 
     /** A lane that does not fit counts as one that has failed. */
     private @Nullable LaneOperators tryForkOperators(LaneState parent, Fork fork) {
-        if (parent.isStepStarted() || executor.isRunning(parent.getProgram())) {
+        if (parent.isStepStarted() || executor.isRunning(parent)) {
             return null;
         }
         LaneOperators operators = parent.getOperators();

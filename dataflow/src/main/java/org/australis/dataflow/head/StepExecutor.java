@@ -1,9 +1,7 @@
 package org.australis.dataflow.head;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -11,33 +9,31 @@ import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
-import org.australis.core.time.Timestamps;
+import org.australis.dataflow.step.LoopBudget;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkerSlots;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gets the runnable steps of one head their threads. Two steps of one {@link HeadProgram} never run at once, and a step over backlog
- * has a program of its own, so no live step waits for a thread of low priority. A short step runs on the event loop, since waking a
- * worker would cost more, until the steps of the node have used up the loop's share of the tick.
- */
+/** Gets the runnable steps of one head their threads. Its lanes run concurrently, so no live step waits for one over backlog. */
 final class StepExecutor {
     /** The owner of the lanes. All calls are on the event loop. */
     interface Listener {
         StepPriority findPriority(Lane lane);
 
-        /** Precedes each chunk. It must leave a lane that reads backlog as the only one of its program. */
-        void prepareChunk(LaneStep step, boolean isBacklog);
+        /** Precedes each chunk. */
+        void prepareChunk(LaneStep step);
 
         void onChunk(LaneStep step, LaneStep.Chunk chunk);
 
         /** The operators have thrown. */
         void onFailure(LaneStep step, RuntimeException error);
 
-        /** A program may have become idle. */
+        /** A chunk has ended in any way. */
         void onIdle();
     }
+
+    private record WorkerRun(LaneOperators operators, long startNanos) {}
 
     private record Result(Optional<LaneStep.Chunk> chunk, long durationNanos) {}
 
@@ -55,17 +51,13 @@ final class StepExecutor {
     private final Clock clock;
     private final Scheduler scheduler;
     private final StepResources resources;
-    private final HeadTicker ticker;
+    private final LoopBudget loopBudget;
     private final BacklogAdmission admission;
     private final Listener listener;
     private final StepCostEstimator liveCost = new StepCostEstimator();
     private final StepCostEstimator backlogCost = new StepCostEstimator();
     private final Map<LaneStep, Request> requests = new HashMap<>();
-    private final Map<HeadProgram, LaneOperators> runningOperators = new LinkedHashMap<>();
-    private final Map<HeadProgram, Long> startNanosByProgram = new HashMap<>();
-
-    /** The continuations of the requests that have found their program running. */
-    private final List<Runnable> programWaiters = new ArrayList<>();
+    private final Map<LaneState, WorkerRun> workerRuns = new LinkedHashMap<>();
 
     private long liveLoopNanos;
     private long liveWorkerNanos;
@@ -74,20 +66,20 @@ final class StepExecutor {
         clock = context.environment().clock();
         scheduler = context.environment().scheduler();
         resources = context.resources();
-        ticker = context.ticker();
+        loopBudget = context.loopBudget();
         admission = context.admission();
         this.listener = listener;
     }
 
-    /** Returns whether a worker uses {@code program}. None of its pipelines may be read or forked meanwhile. */
-    boolean isRunning(HeadProgram program) {
-        return runningOperators.containsKey(program);
+    /** Returns whether a worker uses the operators of {@code state}, which must not be read or forked meanwhile. */
+    boolean isRunning(LaneState state) {
+        return workerRuns.containsKey(state);
     }
 
-    /** Returns for how long {@code program} has been running, or 0. */
-    long getRunningNanos(HeadProgram program) {
-        long now = clock.monotonicNanos();
-        return now - startNanosByProgram.getOrDefault(program, now);
+    /** Returns for how long a worker has used the operators of {@code state}, or 0. */
+    long getRunningNanos(LaneState state) {
+        WorkerRun run = workerRuns.get(state);
+        return run == null ? 0 : clock.monotonicNanos() - run.startNanos();
     }
 
     /** Returns the time that steps over recent input have taken on the event loop since the last call. */
@@ -117,7 +109,7 @@ final class StepExecutor {
 
     /** Makes the running steps end soon. Their operators are then unusable. */
     void cancelSteps() {
-        runningOperators.values().forEach(LaneOperators::cancel);
+        workerRuns.values().forEach(run -> run.operators().cancel());
     }
 
     private void requestTurn(Request request) {
@@ -133,7 +125,7 @@ final class StepExecutor {
 
     private void runTurn(Request request, WorkerSlots.@Nullable Slot backlogSlot) {
         LaneStep step = request.step;
-        if (!checkRequest(request, backlogSlot, () -> requestTurn(request))) {
+        if (!checkRequest(request, backlogSlot)) {
             return;
         }
         if (request.priority.isBacklog() && !admission.tryAdmitStep(step.getState())) {
@@ -142,16 +134,8 @@ final class StepExecutor {
             requests.remove(step);
             return;
         }
-        try {
-            listener.prepareChunk(step, request.priority.isBacklog());
-        } catch (RuntimeException exception) {
-            releaseSlot(backlogSlot);
-            requests.remove(step);
-            listener.onFailure(step, exception);
-            return;
-        }
-        long estimatedNanos = getCost(request).estimateNanos(step.getRowCount());
-        if (scheduler.canRunOnLoop(Timestamps.add(estimatedNanos, ticker.getLoopStepNanos()))) {
+        listener.prepareChunk(step);
+        if (loopBudget.canRunStep(getCost(request).estimateNanos(step.getRowCount()))) {
             releaseSlot(backlogSlot);
             runOnLoop(request);
         } else if (backlogSlot != null) {
@@ -164,21 +148,18 @@ final class StepExecutor {
     private void requestWorker(Request request, boolean allowsLargeOutput) {
         WorkerSlots slots = allowsLargeOutput ? resources.largeOutputSlots() : resources.liveSlots();
         slots.acquire(allowsLargeOutput ? clock.monotonicNanos() : request.priority.order(), slot -> {
-            if (checkRequest(request, slot, () -> requestWorker(request, allowsLargeOutput))) {
+            if (checkRequest(request, slot)) {
                 runOnWorker(request, slot, allowsLargeOutput);
             }
         });
     }
 
-    /** Returns whether the step can run now. Otherwise it releases {@code slot}, and runs {@code retry} when there is a chance. */
-    private boolean checkRequest(Request request, WorkerSlots.@Nullable Slot slot, Runnable retry) {
+    /** Returns whether {@code request} is still valid. Otherwise it releases {@code slot}. */
+    private boolean checkRequest(Request request, WorkerSlots.@Nullable Slot slot) {
         if (request.step.isAbandoned()) {
             requests.remove(request.step);
         } else if (request.equals(requests.get(request.step))) {
-            if (!isRunning(request.step.getState().getProgram())) {
-                return true;
-            }
-            programWaiters.add(retry);
+            return true;
         }
         releaseSlot(slot);
         return false;
@@ -189,23 +170,18 @@ final class StepExecutor {
         long startNanos = clock.monotonicNanos();
         finishChunk(request, rowCount, beginChunk(request, false));
         long durationNanos = clock.monotonicNanos() - startNanos;
-        ticker.recordLoopStep(durationNanos);
+        loopBudget.recordStep(durationNanos);
         liveLoopNanos += request.priority.isBacklog() ? 0 : durationNanos;
     }
 
     private void runOnWorker(Request request, WorkerSlots.Slot slot, boolean allowsLargeOutput) {
         int rowCount = request.step.getRowCount();
-        HeadProgram program = request.step.getState().getProgram();
-        runningOperators.put(program, request.step.getState().getOperators());
-        startNanosByProgram.put(program, clock.monotonicNanos());
+        LaneState state = request.step.getState();
+        workerRuns.put(state, new WorkerRun(state.getOperators(), clock.monotonicNanos()));
         Consumer<Supplier<Result>> finisher = outcome -> {
-            liveWorkerNanos += request.priority.isBacklog() ? 0 : getRunningNanos(program);
-            runningOperators.remove(program);
-            startNanosByProgram.remove(program);
+            liveWorkerNanos += request.priority.isBacklog() ? 0 : getRunningNanos(state);
+            workerRuns.remove(state);
             finishChunk(request, rowCount, outcome);
-            List<Runnable> waiters = List.copyOf(programWaiters);
-            programWaiters.clear();
-            waiters.forEach(Runnable::run);
         };
         Futures.addCallbacks(
                 slot.runOnWorker(beginChunk(request, allowsLargeOutput)),

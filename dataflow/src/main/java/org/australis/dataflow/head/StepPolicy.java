@@ -17,6 +17,7 @@ final class StepPolicy {
     private final DeadlineQueue deadlines;
     private final OriginTimeline timeline;
     private final TimeGrid stepGrid;
+    private final boolean endsStepsOnGrid;
     private final long maxPacingNanos;
     private final long fullUpdateIntervalNanos;
     private final CatchUpMonitor catchUp;
@@ -36,6 +37,7 @@ final class StepPolicy {
                         ? new TimeGrid(heartbeatNanos, 0)
                         : outputGrid.limitWidth(heartbeatNanos * 5 / 2);
         fullUpdateIntervalNanos = Math.min(heartbeatNanos, timeline.getDeadlineNanos() / 20);
+        endsStepsOnGrid = outputGrid.width() > 1;
         maxPacingNanos = stepGrid.width() + heartbeatNanos / 2;
     }
 
@@ -120,12 +122,31 @@ final class StepPolicy {
         }
     }
 
-    /** Returns the latest end of the next step. Its input has about one origin, unless the lane is late or warms up. */
-    long findStepLimit(Lane lane) {
-        return lane.getCursor() < lane.getFrontier()
-                ? Timestamps.END
-                : Math.max(
-                        timeline.getOverdueFrontier(), timeline.findSpanEnd(lane.getCursor(), clock.monotonicNanos()));
+    /**
+     * Returns the latest end of the step of {@code plan}. It reaches the next time of the grid, and beyond that only input of about one
+     * origin, unless the lane is late or warms up. It ends on the grid if that delays no row, so that similar queries share their batches.
+     */
+    long findStepLimit(Lane lane, StepPlan plan) {
+        if (lane.getCursor() < lane.getFrontier()) {
+            return plan.limit();
+        }
+        long originEnd =
+                Math.max(timeline.getOverdueFrontier(), timeline.findSpanEnd(plan.from(), clock.monotonicNanos()));
+        long nextGridTime = findNextGridTime(plan.from());
+        long limit = Math.min(
+                plan.limit(), Math.max(originEnd, plan.from() < timeline.getLiveFrom() ? originEnd : nextGridTime));
+        return endsStepsOnGrid && limit >= nextGridTime ? stepGrid.roundDown(limit) : limit;
+    }
+
+    /** Returns the first time in {@code [from, to)} that can have output rows, or else the last. Its origin is that of the span. */
+    long findFirstResultTime(long from, long to) {
+        return endsStepsOnGrid && from >= timeline.getLiveFrom()
+                ? Math.max(from, Math.min(Math.min(to, timeline.getLiveFrontier()), findNextGridTime(from)) - 1)
+                : from;
+    }
+
+    private long findNextGridTime(long time) {
+        return Timestamps.add(stepGrid.roundDown(time), stepGrid.width());
     }
 
     /** The foremost lanes come first, oldest input first, then the trailing lanes over recent input, and then backlog. */

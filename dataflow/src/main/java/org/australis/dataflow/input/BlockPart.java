@@ -27,9 +27,11 @@ record BlockPart(
         return from <= rows.firstRowTime() && to >= rows.rowsEnd();
     }
 
-Batch decodeRows() {
- Batch blockRows = block.decodeRows(rows);
- Batch slice = isWholeSpan() ? blockRows : blockRows.slice(from, to);
- return streams == null ? slice : block.getMapping().filterRows(slice, block.getVersion().selection(), streams);
-}
+    Batch decodeRows() {
+        Batch blockRows = block.decodeRows(rows);
+        Batch slice = isWholeSpan() ? blockRows : blockRows.slice(from, to);
+        return streams == null
+                ? slice
+                : block.getMapping().filterRows(slice, block.getVersion().selection(), streams);
+    }
 }

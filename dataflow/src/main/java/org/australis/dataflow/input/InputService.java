@@ -1,6 +1,5 @@
 package org.australis.dataflow.input;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.australis.core.io.Scheduler;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /** The reading end of the input protocol on one node. */
 public final class InputService implements InputProvider {
@@ -34,7 +34,6 @@ public final class InputService implements InputProvider {
         this.directory = directory;
         committedInput = new CommittedInput(endpoint, directory);
         memory = new BufferMemory(endpoint.environment());
-        
     }
 
     /** Creates a service whose owner passes each change of {@code catalog} to {@link #applyCatalog}. */
@@ -48,7 +47,9 @@ public final class InputService implements InputProvider {
     }
 
     ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
-        if (pollTimer == null) { pollTimer = endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::poll);
+        if (pollTimer == null) {
+            pollTimer =
+                    endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::poll);
         }
         return tables.computeIfAbsent(
                         new TableKey(scope.table().definition().name(), scope.isUrgent()),
@@ -78,7 +79,9 @@ public final class InputService implements InputProvider {
         tables.values().forEach(TableInput::poll);
         tables.values().removeIf(TableInput::isUnused);
         memory.evictExpiredBlocks();
-        if (tables.isEmpty() && pollTimer != null) { pollTimer.cancel(); pollTimer = null;
+        if (tables.isEmpty() && pollTimer != null) {
+            pollTimer.cancel();
+            pollTimer = null;
         }
     }
 

@@ -11,6 +11,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.PartitionView;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     private final List<InputRequest.CheckpointReport> unsentReports = new ArrayList<>();
     private @Nullable StreamSpanSet heldSpans;
     private int knownStreamCount;
+    private long responsiveNanos;
+    private long outageEndNanos = Timestamps.BEGINNING;
 
     PartitionInput(
             Endpoint endpoint,
@@ -39,6 +42,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
             Runnable changeListener) {
         this.id = id;
         clock = endpoint.environment().clock();
+        responsiveNanos = clock.monotonicNanos();
         this.memory = memory;
         this.changeListener = changeListener;
         links = new MemberLinks(endpoint, id, table, demand, this);
@@ -68,6 +72,11 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
 
     List<PartitionReader> getReaders() {
         return readers;
+    }
+
+    /** Returns the last poll at which no member had answered for longer than members remember live spans, or {@code BEGINNING}. */
+    long getOutageEndNanos() {
+        return outageEndNanos;
     }
 
     /** Returns what the members hold, committed or not, that were responsive at the last poll or later. */
@@ -113,7 +122,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
                         Timestamps.BEGINNING, table.getStreams().get(index).start()))));
         links.applyTable(table);
         fetches.listFetchers().forEach(fetcher -> fetcher.applyTable(table));
-readers.forEach(reader -> reader.getListener().clearResults());
+        readers.forEach(reader -> reader.getListener().clearResults());
     }
 
     /** Releases the rows before {@code neededFrom}, and runs the timeouts. See {@link MemberLinks#updateLinks}. */
@@ -122,6 +131,11 @@ readers.forEach(reader -> reader.getListener().clearResults());
         for (PartitionReader reader : readers) {
             streams.or(reader.getStreams());
             reader.getListener().clearResults();
+        }
+        if (!links.listResponsiveLinks().isEmpty()) {
+            responsiveNanos = nowNanos;
+        } else if (nowNanos - responsiveNanos > PartitionView.ARRIVAL_HISTORY_NANOS) {
+            outageEndNanos = nowNanos;
         }
         liveSpans.removeExpired(nowNanos);
         buffer.compactCoverage();
@@ -150,7 +164,7 @@ readers.forEach(reader -> reader.getListener().clearResults());
         }
         for (StreamSpan part : liveSpans.addSpan(span, originNanos, clock.monotonicNanos())) {
             readers.forEach(reader -> reader.reportLiveSpan(part, originNanos));
-reportChange();
+            reportChange();
         }
     }
 
@@ -200,11 +214,13 @@ reportChange();
     @Override
     public void evictBlock(RowBlock block) {
         buffer.removeBlock(block);
-readers.forEach(reader -> reader.getListener().clearResults());
-}
+        readers.forEach(reader -> reader.getListener().clearResults());
+    }
 
-private void reportChange() {
-for (PartitionReader reader : readers) {reader.getListener().onChange();}
-changeListener.run();
-}
+    private void reportChange() {
+        for (PartitionReader reader : readers) {
+            reader.getListener().onChange();
+        }
+        changeListener.run();
+    }
 }

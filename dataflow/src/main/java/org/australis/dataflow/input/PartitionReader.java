@@ -1,10 +1,10 @@
 package org.australis.dataflow.input;
 
-import org.australis.core.time.Span;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.australis.core.io.Clock;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.ingest.state.StreamSpan;
@@ -37,7 +37,7 @@ final class PartitionReader {
     private long committedFrontier = Timestamps.BEGINNING;
     private long closedRowsEnd = Timestamps.END;
     private long liveFrontier = Timestamps.BEGINNING;
-    
+
     private long newestOriginNanos = Long.MIN_VALUE;
     private long lastProgressNanos = Long.MIN_VALUE;
 
@@ -47,7 +47,7 @@ final class PartitionReader {
         this.input = input;
         this.streams = streams;
         this.listener = listener;
-        
+
         // A scan reads a partition only from its first stream there.
         stableFrontier = streams.stream()
                 .mapToLong(index -> scope.table().streams().get(index).start())
@@ -55,7 +55,9 @@ final class PartitionReader {
                 .orElseThrow();
     }
 
-Listener getListener() {return listener;}
+    Listener getListener() {
+        return listener;
+    }
 
     PartitionInput getInput() {
         return input;
@@ -65,11 +67,11 @@ Listener getListener() {return listener;}
         return streams;
     }
 
+    long getLiveFrontier() {
+        return liveFrontier;
+    }
 
-
-    long getLiveFrontier() {return liveFrontier;}
-
-long getStableLimit() {
+    long getStableLimit() {
         return stableLimit;
     }
 
@@ -91,10 +93,6 @@ long getStableLimit() {
     long getLastProgressNanos() {
         return lastProgressNanos;
     }
-
-
-
-
 
     /** Advances the stable frontier by that of one session, up to the limit that the same session has reported before it. */
     void applySession(InputSession session) {
@@ -130,18 +128,28 @@ long getStableLimit() {
         }
     }
 
-/** Passes on the partition's recent spans again, without counting them as a sign of life. */
-void repeatLiveSpans() {
- input.getLiveSpans().listEntries().forEach(entry -> passLiveSpan(entry.span(), entry.originNanos()));
-}
+    /** Passes on the partition's recent spans again, without counting them as a sign of life. */
+    void repeatLiveSpans() {
+        input.getLiveSpans().listEntries().forEach(entry -> passLiveSpan(entry.span(), entry.originNanos()));
+    }
 
-private void passLiveSpan(StreamSpan span, long originNanos) {
- if (span.streams().intersects(streams)) {
-  newestOriginNanos = Math.max(newestOriginNanos, originNanos);
-  liveFrontier = Math.max(liveFrontier, span.to());
-  listener.onLiveSpan(BitSets.isSubset(span.streams(), streams) ? span.streams() : BitSets.intersectSets(span.streams(), streams), new Span(span.from(), span.to()), originNanos);
- }
-}
+    /**
+     * A span whose deadline has passed during an outage is backlog. The rest of what was sent in it is due a quarter of the deadline after
+     * its end at the earliest, so that partitions which return at about the same time cause one fork.
+     */
+    private void passLiveSpan(StreamSpan span, long originNanos) {
+        long backlogEndNanos = Timestamps.subtract(input.getOutageEndNanos(), scope.deadlineNanos());
+        if (originNanos >= backlogEndNanos && span.streams().intersects(streams)) {
+            newestOriginNanos = Math.max(newestOriginNanos, originNanos);
+            liveFrontier = Math.max(liveFrontier, span.to());
+            listener.onLiveSpan(
+                    BitSets.isSubset(span.streams(), streams)
+                            ? span.streams()
+                            : BitSets.intersectSets(span.streams(), streams),
+                    new Span(span.from(), span.to()),
+                    Math.max(originNanos, Timestamps.add(backlogEndNanos, scope.deadlineNanos() / 4)));
+        }
+    }
 
     /** See {@link ScanReader#findCoverage}. */
     InputCoverage findCoverage(long from, long limit, BlockFilter filter) {

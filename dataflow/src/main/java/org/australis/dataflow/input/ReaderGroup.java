@@ -1,18 +1,18 @@
 package org.australis.dataflow.input;
 
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import java.util.BitSet;
-import org.australis.core.time.Timestamps;
-import org.australis.core.io.Clock;
-import java.util.Map;
-import org.australis.dataflow.input.wire.BitSets;
-import org.australis.transport.Endpoint;
-import org.australis.core.time.Span;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import org.australis.catalog.metadata.TableEntry;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.BitSets;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the scans of equal streams share: their frontiers, their live spans and the results of their lookups. A message from a member
@@ -64,7 +64,9 @@ final class ReaderGroup implements PartitionReader.Listener {
         });
         stallClassifier = new StallClassifier(clock, scope, partitions);
         List<TableEntry.Stream> tableStreams = scope.table().streams();
-        for (int index = streams.nextClearBit(0); index < tableStreams.size(); index = streams.nextClearBit(index + 1)) {
+        for (int index = streams.nextClearBit(0);
+                index < tableStreams.size();
+                index = streams.nextClearBit(index + 1)) {
             rejectedStreams.set(index, !scope.matcher().test(tableStreams.get(index)));
         }
         stableFrontier = findStableFrontier();
@@ -114,7 +116,8 @@ final class ReaderGroup implements PartitionReader.Listener {
         if (oldestVersion < 0) {
             oldestVersion = Long.MAX_VALUE;
             for (PartitionReader partition : partitions) {
-                oldestVersion = Math.min(oldestVersion, partition.getInput().getBuffer().findFirstVersion(0));
+                oldestVersion =
+                        Math.min(oldestVersion, partition.getInput().getBuffer().findFirstVersion(0));
             }
         }
         return Math.max(minVersion, oldestVersion);
@@ -122,7 +125,8 @@ final class ReaderGroup implements PartitionReader.Listener {
 
     /** See {@link ScanReader#findCoverage}. */
     InputCoverage findCoverage(long from, long limit, long minVersion) {
-        return coverages.computeIfAbsent(new CoverageKey(from, limit, normalizeVersion(minVersion)), this::computeCoverage);
+        return coverages.computeIfAbsent(
+                new CoverageKey(from, limit, normalizeVersion(minVersion)), this::computeCoverage);
     }
 
     /** Returns the result of an equal read that found its rows buffered, unless the input has changed since. */
@@ -167,7 +171,8 @@ final class ReaderGroup implements PartitionReader.Listener {
         }
         List<LiveSpan> spans = unreportedSpans.computeIfAbsent(span, _ -> new ArrayList<>(1));
         LiveSpan joined = spans.isEmpty() ? null : spans.getLast();
-        if (joined != null && Math.abs(originNanos - joined.originNanos()) < scope.deadlineNanos() / ORIGIN_TOLERANCE_DIVISOR) {
+        if (joined != null
+                && Math.abs(originNanos - joined.originNanos()) < scope.deadlineNanos() / ORIGIN_TOLERANCE_DIVISOR) {
             joined.streams().or(spanStreams);
             spans.set(spans.size() - 1, new LiveSpan(joined.streams(), Math.min(originNanos, joined.originNanos())));
         } else {

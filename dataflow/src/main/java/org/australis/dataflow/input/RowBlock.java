@@ -1,13 +1,13 @@
 package org.australis.dataflow.input;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.ref.WeakReference;
-import org.australis.core.batch.Batch;
 import java.util.BitSet;
+import org.australis.core.batch.Batch;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.state.StreamSpan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All selected rows of some streams in a span, as one member sent them.
@@ -32,7 +32,7 @@ final class RowBlock {
     private final boolean hasUnlistedStreams;
     private EncodedRows rows;
     private State state;
-private volatile @Nullable WeakReference<Batch> decodedRows;
+    private volatile @Nullable WeakReference<Batch> decodedRows;
 
     /** {@code memberSpan} has the stream indexes of the session's member. */
     RowBlock(InputSession session, SelectionVersion version, StreamSpan memberSpan, EncodedRows rows, State state) {
@@ -77,17 +77,17 @@ private volatile @Nullable WeakReference<Batch> decodedRows;
     }
 
     /** Decodes {@code loadedRows}, which are this block's with their payload, unless a recent result is still in memory. Any thread may call it. */
-Batch decodeRows(EncodedRows loadedRows) {
- WeakReference<Batch> reference = decodedRows;
- Batch batch = reference == null ? null : reference.get();
- if (batch == null) {
-  batch = loadedRows.decodeBatch();
-  decodedRows = new WeakReference<>(batch);
- }
- return batch;
-}
+    Batch decodeRows(EncodedRows loadedRows) {
+        WeakReference<Batch> reference = decodedRows;
+        Batch batch = reference == null ? null : reference.get();
+        if (batch == null) {
+            batch = loadedRows.decodeBatch();
+            decodedRows = new WeakReference<>(batch);
+        }
+        return batch;
+    }
 
-boolean isSpilled() {
+    boolean isSpilled() {
         return rows.rowCount() > 0 && rows.payload().getSize() == 0;
     }
 

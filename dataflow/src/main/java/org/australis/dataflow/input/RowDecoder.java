@@ -1,13 +1,13 @@
 package org.australis.dataflow.input;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.WeakHashMap;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
-import org.australis.core.batch.Batch;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns parts of blocks into the batches of a scan, once for all of a node's queries. Only the steps that read a batch keep it in
@@ -52,10 +52,14 @@ final class RowDecoder {
         List<Batch> batches = new ArrayList<>();
         for (int first = 0, end; first < parts.size(); first = end) {
             end = findJoinEnd(parts, first);
-            Batch rows = Batch.concatenate(parts.subList(first, end).stream().map(BlockPart::decodeRows).toList());
+            Batch rows = Batch.concatenate(parts.subList(first, end).stream()
+                    .map(BlockPart::decodeRows)
+                    .toList());
             if (!rows.isEmpty()) {
                 RowBlock block = parts.get(first).block();
-                batches.add(block.getVersion().selection().restoreColumns(rows, block.getMapping().getSchema()));
+                batches.add(block.getVersion()
+                        .selection()
+                        .restoreColumns(rows, block.getMapping().getSchema()));
             }
         }
         return List.copyOf(batches);

@@ -9,10 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@link ScanReader#read}. It completes once all of its streams are buffered at its start. */
 final class ScanRead {
-/** The arguments of a read, and the {@link BlockFilter#minVersion} of its scan. */
-record Request(long from, long limit, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, long minVersion) {}
-
-
+    /** The arguments of a read, and the {@link BlockFilter#minVersion} of its scan. */
+    record Request(
+            long from,
+            long limit,
+            BitSet streams,
+            boolean isCommittedOnly,
+            boolean isBacklog,
+            int maxRowCount,
+            long minVersion) {}
 
     private final long from;
     private final long limit;
@@ -39,7 +44,8 @@ record Request(long from, long limit, BitSet streams, boolean isCommittedOnly, b
     }
 
     void addPartition(PartitionInput input, Refusals refusals, BitSet streams, BlockFilter filter, boolean isBacklog) {
-        partitionReads.add(new PartitionRead(input, refusals, new StreamSpan(streams, from, limit), filter, isBacklog, result));
+        partitionReads.add(
+                new PartitionRead(input, refusals, new StreamSpan(streams, from, limit), filter, isBacklog, result));
     }
 
     /** Tells the partitions what to fetch for this read, and after it. */
@@ -83,7 +89,7 @@ record Request(long from, long limit, BitSet streams, boolean isCommittedOnly, b
         // Loading a spilled block can evict others, so all parts are listed first.
         List<InputBuffer.Part> parts = new ArrayList<>();
         for (PartitionRead read : partitionReads) {
-            
+
             parts.addAll(read.input()
                     .getBuffer()
                     .listParts(new StreamSpan(read.span().streams(), from, to), read.filter()));

@@ -1,7 +1,5 @@
 package org.australis.dataflow.input;
 
-import org.australis.engine.plan.Expression;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.Predicate;
 import org.australis.catalog.metadata.QueryEntry;
@@ -9,7 +7,9 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one scan reads at one membership version. Stable output depends on every field but the last two.
@@ -26,11 +26,12 @@ record ScanScope(
         long queryId,
         TableEntry table,
         List<TableEntry.Stream> streams,
-        @Nullable Expression streamPredicate, Predicate<TableEntry.Stream> matcher,
+        @Nullable Expression streamPredicate,
+        Predicate<TableEntry.Stream> matcher,
         boolean isFinal,
         long rowsEnd,
         Selection selection,
-        
+
         long deadlineNanos,
         boolean isUrgent) {
     static ScanScope describeScan(DeployedQuery query, int scan) {
@@ -40,11 +41,11 @@ record ScanScope(
                 entry.id(),
                 table,
                 query.getStreams().scans().get(scan).streams(),
-                query.getScan(scan).streamPredicate(), stream -> query.matchesStream(scan, stream),
+                query.getScan(scan).streamPredicate(),
+                stream -> query.matchesStream(scan, stream),
                 entry.scans().get(scan).lastMembershipVersion() < table.membershipVersion(),
                 entry.span().to(),
                 query.getSelection(scan).withStreams(null),
-                
                 entry.stages()
                         .get(query.findConsumerStage(new QueryPlan.StageInput(true, scan)))
                         .deadlineNanos(),

@@ -10,7 +10,7 @@ import org.australis.ingest.store.StepPlanner;
 /** Finds the end of one read from the sizes of the buffered blocks. Reads that start at different times soon end at the same ones. */
 final class StepSizer {
     /** A wider row counts as several, so that a step's memory is bounded too. */
-    private static final int BYTES_PER_ROW = 128;
+    private static final int BYTES_PER_ROW = 48;
 
     private final long from;
     private final int maxRowCount;

@@ -1,23 +1,23 @@
 package org.australis.dataflow.input;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import org.australis.engine.plan.Expression;
-import java.util.function.ToLongFunction;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Expression;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readers of one table on a node, either all urgent or all not. They share one session per partition, whose selection is the
@@ -25,14 +25,19 @@ import org.australis.transport.Endpoint;
  */
 final class TableInput {
     /** What the scans of a {@link ReaderGroup} have in common. */
-private record GroupKey(BitSet streams, long membershipVersion, @Nullable Expression streamPredicate, boolean isFinal, long deadlineNanos) {}
+    private record GroupKey(
+            BitSet streams,
+            long membershipVersion,
+            @Nullable Expression streamPredicate,
+            boolean isFinal,
+            long deadlineNanos) {}
 
-private final Endpoint endpoint;
+    private final Endpoint endpoint;
     private final MemberDirectory directory;
     private final InputResources resources;
     private final Map<GroupKey, ReaderGroup> groupsByKey = new HashMap<>();
-private final Map<ReaderGroup, List<TableReader>> readersByGroup = new LinkedHashMap<>();
-private final Set<TableReader> waitingReaders = new LinkedHashSet<>();
+    private final Map<ReaderGroup, List<TableReader>> readersByGroup = new LinkedHashMap<>();
+    private final Set<TableReader> waitingReaders = new LinkedHashSet<>();
     private final Map<String, PartitionInput> partitionsByRegion = new TreeMap<>();
     private final CoalescedTask changeReporter;
     private final CoalescedTask fetchStarter;
@@ -56,14 +61,20 @@ private final Set<TableReader> waitingReaders = new LinkedHashSet<>();
     ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
         applyTable(scope.table());
         updateDemand(
-                Stream.concat(listScopes().stream(), Stream.of(scope))
-                        .toList(),
+                Stream.concat(listScopes().stream(), Stream.of(scope)).toList(),
                 demand.version().selection().contains(scope.selection()));
         BitSet streams = new BitSet();
         scope.streams().forEach(stream -> streams.set(table.findIndex(stream)));
         ReaderGroup group = groupsByKey.computeIfAbsent(
-            new GroupKey(streams, scope.table().membershipVersion(), scope.streamPredicate(), scope.isFinal(), scope.deadlineNanos()), _ -> createGroup(scope));
-        TableReader reader = new TableReader(this, scope, group, demand.version().number(), resources, listener);
+                new GroupKey(
+                        streams,
+                        scope.table().membershipVersion(),
+                        scope.streamPredicate(),
+                        scope.isFinal(),
+                        scope.deadlineNanos()),
+                _ -> createGroup(scope));
+        TableReader reader =
+                new TableReader(this, scope, group, demand.version().number(), resources, listener);
         readersByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(reader);
         group.addListener(listener);
         updateCandidates();
@@ -93,10 +104,12 @@ private final Set<TableReader> waitingReaders = new LinkedHashSet<>();
         }
     }
 
-/** Reads the members of each partition again. The chains of a query prefer the same one, which then encodes equal selections once. */
-void updateCandidates() {
- findMinimums(reader -> reader.getScope().queryId()).forEach((partition, queryId) -> partition.getLinks().setCandidates(directory.listCandidates(partition.getId(), queryId)));
-}
+    /** Reads the members of each partition again. The chains of a query prefer the same one, which then encodes equal selections once. */
+    void updateCandidates() {
+        findMinimums(reader -> reader.getScope().queryId())
+                .forEach((partition, queryId) ->
+                        partition.getLinks().setCandidates(directory.listCandidates(partition.getId(), queryId)));
+    }
 
     void scheduleFetches() {
         fetchStarter.scheduleRun();
@@ -116,8 +129,11 @@ void updateCandidates() {
             dueFrontier = Math.max(dueFrontier, partition.getLiveSpans().findLastSentBy(now - demand.overdueNanos()));
         }
         Map<PartitionInput, Long> neededFrom = findMinimums(TableReader::getNeededFrom);
-partitionsByRegion.values().forEach(partition -> partition.poll(now, neededFrom.getOrDefault(partition, Timestamps.BEGINNING), dueFrontier));
-readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
+        partitionsByRegion
+                .values()
+                .forEach(partition ->
+                        partition.poll(now, neededFrom.getOrDefault(partition, Timestamps.BEGINNING), dueFrontier));
+        readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
         startFetches();
     }
 
@@ -129,32 +145,44 @@ readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
                 demand,
                 resources.memory(),
                 changeReporter::scheduleRun);
-        endpoint.scheduler().execute(() -> partition.poll(endpoint.monotonicNanos(), Timestamps.BEGINNING, dueFrontier));
+        endpoint.scheduler()
+                .execute(() -> partition.poll(endpoint.monotonicNanos(), Timestamps.BEGINNING, dueFrontier));
         return partition;
     }
 
-private ReaderGroup createGroup(ScanScope scope) {
- Map<String, BitSet> streamsByRegion = new TreeMap<>();
- scope.streams().forEach(stream -> streamsByRegion.computeIfAbsent(stream.region(), _ -> new BitSet()).set(table.findIndex(stream)));
- Map<PartitionInput, BitSet> streamsByPartition = new LinkedHashMap<>();
- streamsByRegion.forEach((region, streams) -> streamsByPartition.put(partitionsByRegion.computeIfAbsent(region, this::createPartition), streams));
- return new ReaderGroup(endpoint, scope, streamsByPartition);
-}
+    private ReaderGroup createGroup(ScanScope scope) {
+        Map<String, BitSet> streamsByRegion = new TreeMap<>();
+        scope.streams()
+                .forEach(stream -> streamsByRegion
+                        .computeIfAbsent(stream.region(), _ -> new BitSet())
+                        .set(table.findIndex(stream)));
+        Map<PartitionInput, BitSet> streamsByPartition = new LinkedHashMap<>();
+        streamsByRegion.forEach((region, streams) ->
+                streamsByPartition.put(partitionsByRegion.computeIfAbsent(region, this::createPartition), streams));
+        return new ReaderGroup(endpoint, scope, streamsByPartition);
+    }
 
-/** Returns the smallest value among the readers of each partition that has any. */
-private Map<PartitionInput, Long> findMinimums(ToLongFunction<TableReader> valueGetter) {
- Map<PartitionInput, Long> minimums = new LinkedHashMap<>();
- readersByGroup.forEach((group, readers) -> {
-  long minimum = Long.MAX_VALUE;
-  for (TableReader reader : readers) {minimum = Math.min(minimum, valueGetter.applyAsLong(reader));}
-  for (PartitionReader partition : group.getPartitions()) {minimums.merge(partition.getInput(), minimum, Math::min);}
- });
- return minimums;
-}
+    /** Returns the smallest value among the readers of each partition that has any. */
+    private Map<PartitionInput, Long> findMinimums(ToLongFunction<TableReader> valueGetter) {
+        Map<PartitionInput, Long> minimums = new LinkedHashMap<>();
+        readersByGroup.forEach((group, readers) -> {
+            long minimum = Long.MAX_VALUE;
+            for (TableReader reader : readers) {
+                minimum = Math.min(minimum, valueGetter.applyAsLong(reader));
+            }
+            for (PartitionReader partition : group.getPartitions()) {
+                minimums.merge(partition.getInput(), minimum, Math::min);
+            }
+        });
+        return minimums;
+    }
 
-private List<ScanScope> listScopes() {
- return readersByGroup.values().stream().flatMap(List::stream).map(TableReader::getScope).toList();
-}
+    private List<ScanScope> listScopes() {
+        return readersByGroup.values().stream()
+                .flatMap(List::stream)
+                .map(TableReader::getScope)
+                .toList();
+    }
 
     private void releaseUnusedInput() {
         releaseNanos = Long.MAX_VALUE;
@@ -163,7 +191,8 @@ private List<ScanScope> listScopes() {
                 .toList();
         partitionsByRegion.values().removeAll(unusedPartitions);
         unusedPartitions.forEach(PartitionInput::close);
-        if (!readersByGroup.isEmpty()) { List<ScanScope> scopes = listScopes();
+        if (!readersByGroup.isEmpty()) {
+            List<ScanScope> scopes = listScopes();
             updateDemand(
                     scopes, uniteSelections(scopes).contains(demand.version().selection()));
         }
@@ -202,9 +231,11 @@ private List<ScanScope> listScopes() {
 
     private void reportChange() {
         for (TableReader reader : List.copyOf(waitingReaders)) {
- if (!reader.completeReads()) {waitingReaders.remove(reader);}
-}
-readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
+            if (!reader.completeReads()) {
+                waitingReaders.remove(reader);
+            }
+        }
+        readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
         startFetches();
     }
 

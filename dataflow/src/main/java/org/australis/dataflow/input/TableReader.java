@@ -1,6 +1,5 @@
 package org.australis.dataflow.input;
 
-import org.australis.core.io.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -8,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.TableEntry;
-import org.australis.core.io.Clock;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
@@ -34,7 +33,13 @@ final class TableReader implements ScanReader {
     private boolean hasFetched;
 
     /** {@code minVersion} is the number of a {@link SelectionVersion} that contains the scan's selection. */
-    TableReader(TableInput input, ScanScope scope, ReaderGroup group, long minVersion, InputResources resources, Listener listener) {
+    TableReader(
+            TableInput input,
+            ScanScope scope,
+            ReaderGroup group,
+            long minVersion,
+            InputResources resources,
+            Listener listener) {
         this.input = input;
         this.scope = scope;
         this.group = group;
@@ -42,7 +47,9 @@ final class TableReader implements ScanReader {
         this.resources = resources;
         this.listener = listener;
         partitions = group.getPartitions();
-        refusals = partitions.stream().map(partition -> new Refusals(partition.getInput().getLinks())).toList();
+        refusals = partitions.stream()
+                .map(partition -> new Refusals(partition.getInput().getLinks()))
+                .toList();
     }
 
     ScanScope getScope() {
@@ -105,22 +112,31 @@ final class TableReader implements ScanReader {
         return result;
     }
 
-@Override
-public InputCoverage findCoverage(long from, long limit) {
- return from >= scope.rowsEnd() ? new InputCoverage(limit, getStreams(), BitSets.EMPTY) : group.findCoverage(from, Math.min(limit, scope.rowsEnd()), minVersion);
-}
+    @Override
+    public InputCoverage findCoverage(long from, long limit) {
+        return from >= scope.rowsEnd()
+                ? new InputCoverage(limit, getStreams(), BitSets.EMPTY)
+                : group.findCoverage(from, Math.min(limit, scope.rowsEnd()), minVersion);
+    }
 
-@Override
+    @Override
     public CompletableFuture<InputRows> read(
             long from, long limit, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount) {
         if (from >= limit) {
             throw new IllegalArgumentException("cannot read the empty span " + new Span(from, limit));
         }
         boolean needsRows = from < scope.rowsEnd();
-        ScanRead.Request request = new ScanRead.Request(from, needsRows ? Math.min(limit, scope.rowsEnd()) : limit,
-            needsRows ? streams : BitSets.EMPTY, isCommittedOnly, isBacklog, maxRowCount, group.normalizeVersion(minVersion));
+        ScanRead.Request request = new ScanRead.Request(
+                from,
+                needsRows ? Math.min(limit, scope.rowsEnd()) : limit,
+                needsRows ? streams : BitSets.EMPTY,
+                isCommittedOnly,
+                isBacklog,
+                maxRowCount,
+                group.normalizeVersion(minVersion));
         InputRows rows = group.findRows(request);
-        CompletableFuture<InputRows> result = rows == null ? startRead(request) : CompletableFuture.completedFuture(rows);
+        CompletableFuture<InputRows> result =
+                rows == null ? startRead(request) : CompletableFuture.completedFuture(rows);
         if (hasFetched) {
             Futures.addCallbacks(result, _ -> refusals.forEach(refusal -> refusal.recordRead(from)), _ -> {});
         }
@@ -149,8 +165,7 @@ public InputCoverage findCoverage(long from, long limit) {
 
     @Override
     public long findRetainedFrom() {
-        return refusals.stream().mapToLong(Refusals::findRetainedFrom)
-                .reduce(Timestamps.BEGINNING, Math::max);
+        return refusals.stream().mapToLong(Refusals::findRetainedFrom).reduce(Timestamps.BEGINNING, Math::max);
     }
 
     @Override
@@ -160,34 +175,40 @@ public InputCoverage findCoverage(long from, long limit) {
         partitions.forEach(reader -> reader.getInput().addCheckpointReport(report));
     }
 
-@Override
-public void close() {
- input.removeReader(this, group, listener);
- List.copyOf(pendingReads).forEach(read -> read.getResult().cancel(false));
-}
+    @Override
+    public void close() {
+        input.removeReader(this, group, listener);
+        List.copyOf(pendingReads).forEach(read -> read.getResult().cancel(false));
+    }
 
-private CompletableFuture<InputRows> startRead(ScanRead.Request request) {
- ScanRead read = new ScanRead(request.from(), request.limit(), request.maxRowCount(), group.getRejectedStreams(), resources);
- BlockFilter filter = new BlockFilter(minVersion, request.isCommittedOnly());
- boolean readsAllStreams = request.streams().equals(getStreams());
- for (int index = 0; index < partitions.size(); index++) {
-  BitSet streams = partitions.get(index).getStreams();
-  if (streams.intersects(request.streams())) {
-   read.addPartition(partitions.get(index).getInput(), refusals.get(index), readsAllStreams ? streams : BitSets.intersectSets(streams, request.streams()), filter, request.isBacklog());
-  }
- }
- boolean isComplete = read.tryComplete();
- if (isComplete) {
-  group.recordRows(request, read.getResult().resultNow());
- } else {
-  hasFetched = true;
-  pendingReads.add(read);
-  input.addWaitingReader(this);
- }
- if (!isComplete || request.isBacklog()) {
-  read.requestRows();
-  input.scheduleFetches();
- }
- return read.getResult();
-}
+    private CompletableFuture<InputRows> startRead(ScanRead.Request request) {
+        ScanRead read = new ScanRead(
+                request.from(), request.limit(), request.maxRowCount(), group.getRejectedStreams(), resources);
+        BlockFilter filter = new BlockFilter(minVersion, request.isCommittedOnly());
+        boolean readsAllStreams = request.streams().equals(getStreams());
+        for (int index = 0; index < partitions.size(); index++) {
+            BitSet streams = partitions.get(index).getStreams();
+            if (streams.intersects(request.streams())) {
+                read.addPartition(
+                        partitions.get(index).getInput(),
+                        refusals.get(index),
+                        readsAllStreams ? streams : BitSets.intersectSets(streams, request.streams()),
+                        filter,
+                        request.isBacklog());
+            }
+        }
+        boolean isComplete = read.tryComplete();
+        if (isComplete) {
+            group.recordRows(request, read.getResult().resultNow());
+        } else {
+            hasFetched = true;
+            pendingReads.add(read);
+            input.addWaitingReader(this);
+        }
+        if (!isComplete || request.isBacklog()) {
+            read.requestRows();
+            input.scheduleFetches();
+        }
+        return read.getResult();
+    }
 }

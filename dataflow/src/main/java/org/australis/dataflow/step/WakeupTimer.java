@@ -31,6 +31,7 @@ public final class WakeupTimer {
     }
 
     public void cancel() {
+        dueNanos = Long.MAX_VALUE;
         if (timer != null) {
             timer.cancel();
         }

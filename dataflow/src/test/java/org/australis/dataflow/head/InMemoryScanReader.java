@@ -145,8 +145,8 @@ final class InMemoryScanReader implements ScanReader {
     public void reportCheckpoint(int stage, int partition, long time) {}
 
     @Override
-public void releaseRowsBefore(long time) {}
+    public void releaseRowsBefore(long time) {}
 
-@Override
-public void close() {}
+    @Override
+    public void close() {}
 }
