@@ -92,7 +92,7 @@ public final class FragmentHost {
         scans = new ScanHost(endpoint, resources, partitions);
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
-        heads = new HeadHost(endpoint.environment(), resources, input);
+        heads = new HeadHost(endpoint, resources, input);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 
@@ -305,7 +305,7 @@ public final class FragmentHost {
                 StageReplica replica = new StageReplica(
                         replicaServices,
                         query.getEntry().plan().hasSingleFragment()
-                                ? heads.createRuntime(query)
+                                ? heads.createRuntime(query, id)
                                 : new FragmentRuntime(endpoint, resources, query, id),
                         query,
                         id);

@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.PlanFragment;
+import org.australis.dataflow.chain.PlanGraph;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.ScanReader;
 import org.australis.dataflow.stage.RestoredState;
@@ -16,6 +18,7 @@ import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.dataflow.step.LaneMemory;
 import org.australis.engine.plan.OutputGrid;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -23,17 +26,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One run of a query with a single fragment: its SUnion, its scans and its stage. It derives the replica's status from the lanes. */
-final class Head implements StageRun, LaneMemory.Holder {
+sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits ChainedRun {
     private static final Logger LOG = LoggerFactory.getLogger(Head.class);
 
-    private final HeadContext context;
-    private final DeployedQuery query;
-    private final StageOutput output;
+    final HeadContext context;
+    final DeployedQuery query;
+    final StageOutput output;
+    private final PlanFragment fragment;
     private final MissingInput identity;
-    private final SUnion union;
-    private final LaneDriver driver;
-    private final LaneStates states;
-    private final LaneSet lanes;
+    final SUnion union;
+    final LaneDriver driver;
+    final LaneStates states;
+    final LaneSet lanes;
     private final Runnable tickListener;
 
     /** The stable frontier of a restored state, which may be of any age, or {@code BEGINNING}. */
@@ -44,30 +48,32 @@ final class Head implements StageRun, LaneMemory.Holder {
     Head(
             HeadContext context,
             DeployedQuery query,
+            PlanFragment fragment,
             FragmentProgram stage,
             StableState state,
             StageOutput output,
             ScanErrorCounter scanErrors) {
         this.context = context;
         this.query = query;
+        this.fragment = fragment;
         this.output = output;
         identity = stage.identity();
         restoredFrontier = state.getOutputFrontier() > stage.start() ? state.getOutputFrontier() : Timestamps.BEGINNING;
         HeadProgram program = state instanceof LaneState previous
                 ? previous.getProgram()
-                : HeadProgram.compileScans(query, PlanFragment.FIRST, stage);
+                : HeadProgram.compileScans(query, fragment, stage);
         union = new SUnion(
                 context.input(),
                 query,
                 program.listScanIndexes(),
-                query.getEntry().stages().getFirst().deadlineNanos(),
+                findDeadlineNanos(query.getEntry(), fragment.stage()),
                 context.ticker()::requestTick,
-                LaneHooks.NONE);
+                this);
         driver = new LaneDriver(
                 context, union, program, OutputGrid.find(query.getEntry().plan()), state, output, scanErrors);
         states = driver.getStates();
         lanes = states.getLanes();
-        tickListener = driver::updateLanes;
+        tickListener = this::runTick;
     }
 
     @Override
@@ -80,9 +86,8 @@ final class Head implements StageRun, LaneMemory.Holder {
     @Override
     public void poll() {
         context.ticker().requestTick();
-        List<MissingInput> stallCause = isOutputSuspended()
-                ? List.of(identity.withCause(MissingInput.Cause.ABSENT))
-                : union.getInputs().findStallCause(getStableState().getOutputFrontier());
+        List<MissingInput> stallCause =
+                isOutputSuspended() ? List.of(identity.withCause(MissingInput.Cause.ABSENT)) : findStallCause();
         if (stallCause != null) {
             output.setStalledOn(stallCause);
         }
@@ -96,7 +101,7 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public boolean isOutdated() {
-        return union.isOutdated();
+        return !union.getInputs().getReaders().isEmpty() && union.isOutdated();
     }
 
     @Override
@@ -112,7 +117,9 @@ final class Head implements StageRun, LaneMemory.Holder {
 
     @Override
     public void reportCheckpoint(long cursor) {
-        union.getInputs().getReaders().forEach(reader -> reader.reportCheckpoint(0, 0, cursor));
+        union.getInputs()
+                .getReaders()
+                .forEach(reader -> reader.reportCheckpoint(fragment.stage(), fragment.partition(), cursor));
     }
 
     @Override
@@ -134,7 +141,7 @@ final class Head implements StageRun, LaneMemory.Holder {
     public void adoptState(long cursor, Supplier<@Nullable RestoredState> restorer) {
         RestoredState state = restorer.get();
         if (state != null) {
-            states.replaceStableState(HeadProgram.compileScans(query, PlanFragment.FIRST, state.getProgram()), state);
+            states.replaceStableState(HeadProgram.compileScans(query, fragment, state.getProgram()), state);
             context.ticker().requestTick();
         }
     }
@@ -243,6 +250,20 @@ final class Head implements StageRun, LaneMemory.Holder {
         output.onFailure(error);
     }
 
+    void runTick() {
+        driver.updateLanes();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** See {@link ScanInputs#findStallCause}. */
+    @Nullable
+    List<MissingInput> findStallCause() {
+        return union.getInputs().findStallCause(getStableState().getOutputFrontier());
+    }
+
     /** Returns whether no output is produced although input arrives: one step outlasts {@code max_delay}, or a tentative one has failed. */
     private boolean isOutputSuspended() {
         return lanes.isOutputSuspended()
@@ -251,7 +272,7 @@ final class Head implements StageRun, LaneMemory.Holder {
     }
 
     /** Returns whether the stable lane lacks evidence that its output is current. */
-    private boolean isBehind() {
+    boolean isBehind() {
         long frontier = getStableState().getOutputFrontier();
         return frontier != Timestamps.END
                 && driver.getNewestOutputOriginNanos()
@@ -271,7 +292,17 @@ final class Head implements StageRun, LaneMemory.Holder {
                                 readers.get(port), stable.getOperators().getScanCursor(port)));
     }
 
-    private long getNowNanos() {
+    long getNowNanos() {
         return context.environment().clock().monotonicNanos();
+    }
+
+    /** A head takes the whole wait for every stage that reads one of its scans. */
+    private static long findDeadlineNanos(QueryEntry query, int stage) {
+        PlanGraph graph = new PlanGraph(query.plan());
+        return graph.listHeadScans(stage).stream()
+                .mapToLong(scan -> query.stages()
+                        .get(graph.findConsumer(new QueryPlan.StageInput(true, scan)))
+                        .deadlineNanos())
+                .reduce(query.stages().get(stage).deadlineNanos(), Math::min);
     }
 }

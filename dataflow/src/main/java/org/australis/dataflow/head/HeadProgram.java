@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.chain.ChainLayout;
 import org.australis.dataflow.chain.PlanFragment;
+import org.australis.dataflow.chain.PlanGraph;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.plan.OutputGrid;
@@ -38,28 +38,28 @@ final class HeadProgram {
     /** Returns the program of {@code fragment}, whose operators are {@code stage}. It runs only the scans that the stage reads. */
     static HeadProgram compileScans(DeployedQuery query, PlanFragment fragment, FragmentProgram stage) {
         QueryPlan plan = query.getEntry().plan();
-        ChainLayout layout = new ChainLayout(plan);
+        PlanGraph graph = new PlanGraph(plan);
         List<Scan> scans = new ArrayList<>();
-        for (int index : layout.listHeadScans(fragment.stage())) {
+        for (int index : graph.listHeadScans(fragment.stage())) {
             QueryPlan.StageInput input = new QueryPlan.StageInput(true, index);
             scans.add(new Scan(
                     index,
                     query.compile(input, stage.identity()),
                     OutputGrid.findScanGrid(plan, plan.scans().get(index)),
-                    layout.findPort(fragment.stage(), input),
+                    graph.findPort(fragment.stage(), input),
                     Timestamps.add(stage.lookback(), plan.scans().get(index).lookback())));
         }
         return new HeadProgram(stage, fragment.partition(), scans, true);
     }
 
-    /** Returns a program that runs all scans, and emits their output for the stages of {@code layout}. */
-    HeadProgram omitStage(ChainLayout layout) {
+    /** Returns a program that runs all scans, and emits their output for the stages of {@code graph}. */
+    HeadProgram omitStage(PlanGraph graph) {
         return new HeadProgram(
                 stage,
                 partition,
                 scans.stream()
                         .map(scan -> new Scan(
-                                scan.index(), scan.program(), scan.grid(), -1, layout.computeLookback(scan.index())))
+                                scan.index(), scan.program(), scan.grid(), -1, graph.computeLookback(scan.index())))
                         .toList(),
                 false);
     }

@@ -10,6 +10,7 @@ import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.WorkMeter;
 import org.slf4j.Logger;
@@ -328,13 +329,17 @@ final class LaneDriver implements StepExecutor.Listener {
         return limit > lanes.getStableLane().getFrontier() || isWarmUpAwaited() ? limit : Timestamps.BEGINNING;
     }
 
-    private void publishOutput(LaneState state, EncodedBucket bucket, ErrorCounts errors) {
-        long from = bucket.bucket().from();
-        boolean isFirstVersion = from >= output.getFeeds().getFirst().getLiveFrontier();
-        long resultTime = policy.findFirstResultTime(from, bucket.bucket().to());
-        long originNanos = isFirstVersion
+    /** Returns the origin of {@code bucket}, if the earlier output of all lanes ends at {@code liveFrontier}. */
+    long findOrigin(Bucket bucket, long liveFrontier) {
+        long resultTime = policy.findFirstResultTime(bucket.from(), bucket.to());
+        return bucket.from() >= liveFrontier
                 ? union.getTimeline().findOrigin(resultTime)
                 : union.getDeadlines().findLastOrigin(resultTime);
+    }
+
+    private void publishOutput(LaneState state, EncodedBucket bucket, ErrorCounts errors) {
+        long originNanos =
+                findOrigin(bucket.bucket(), output.getFeeds().getFirst().getLiveFrontier());
         newestOutputOriginNanos = Math.max(newestOutputOriginNanos, originNanos);
         if (isStable(state.getLane())) {
             state.setErrorCount(state.getErrorCount() + errors.stageErrorCount());

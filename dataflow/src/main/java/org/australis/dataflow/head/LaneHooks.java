@@ -6,10 +6,8 @@ import org.australis.dataflow.input.InputRows;
 import org.australis.dataflow.step.EncodedBucket;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the lanes of a {@link LaneDriver} to the other fragments of their plan. All calls are on the event loop. */
+/** Connects the lanes of a {@link LaneDriver} to the other fragments of their plan. The defaults suit a plan with one. */
 interface LaneHooks {
-    /** For a plan with one fragment. */
-    LaneHooks NONE = new LaneHooks() {};
 
     /** Returns whether overdue input causes forks. Otherwise there is only the stable lane. */
     default boolean allowsForks() {

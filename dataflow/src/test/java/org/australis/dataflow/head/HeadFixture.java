@@ -113,7 +113,7 @@ final class HeadFixture implements StageOutput {
                 new HeadContext(environment, resources, (_, _, listener) -> new InMemoryScanReader(2, listener));
 
         SUnion union = new SUnion(
-                context.input(), query, List.of(0), DEADLINE_NANOS, context.ticker()::requestTick, LaneHooks.NONE);
+                context.input(), query, List.of(0), DEADLINE_NANOS, context.ticker()::requestTick, new LaneHooks() {});
         reader = (InMemoryScanReader) union.getInputs().getReaders().getFirst();
         driver = new LaneDriver(
                 context,

@@ -19,7 +19,9 @@ public enum Service {
     INPUT,
 
     /** One replay job, which any node runs for the node of a head. */
-    REPLAY;
+    REPLAY,
+    /** The tentative lanes of a head or stage, for the stage that consumes them. */
+    LANES;
 
     private final Permission permission;
 
@@ -38,6 +40,6 @@ public enum Service {
 
     /** Returns whether a node's answer can hold all rows of one timestamp, which only a memory quota bounds. */
     boolean carriesSegments() {
-        return this == FEED || this == REPLICA_RECOVERY || this == INPUT || this == REPLAY;
+        return this == FEED || this == REPLICA_RECOVERY || this == INPUT || this == LANES || this == REPLAY;
     }
 }

@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.step.EncodedBucket;
 import org.australis.engine.plan.QueryPlan;
 
 /** The edges along which the lanes of {@code plan} travel. Any fragment that consumes a scan can be a head. */
-public record ChainLayout(QueryPlan plan) {
+public record PlanGraph(QueryPlan plan) {
     /** Returns the scans that a head on {@code stage} runs: the stage's own by port, and then those that no producer of it depends on. */
     public List<Integer> listHeadScans(int stage) {
         List<Integer> ownScans = listOwnScans(stage);
@@ -16,14 +17,15 @@ public record ChainLayout(QueryPlan plan) {
                 : Stream.concat(
                                 ownScans.stream(),
                                 IntStream.range(0, plan.scans().size())
-                                        .filter(scan -> !dependsOn(stage, findScanConsumer(scan)))
+                                        .filter(scan ->
+                                                !dependsOn(stage, findConsumer(new QueryPlan.StageInput(true, scan))))
                                         .boxed())
                         .toList();
     }
 
     /** Returns how far back the rows of {@code scan} can affect the result, or {@code Timestamps.END}. */
     public long computeLookback(int scan) {
-        int consumer = findScanConsumer(scan);
+        int consumer = findConsumer(new QueryPlan.StageInput(true, scan));
         return IntStream.range(0, plan.stages().size())
                 .filter(stage -> dependsOn(stage, consumer))
                 .mapToLong(stage -> plan.stages().get(stage).lookback())
@@ -35,9 +37,22 @@ public record ChainLayout(QueryPlan plan) {
         return plan.stages().get(stage).inputs().indexOf(input);
     }
 
-    int findScanConsumer(int scan) {
+    /** Returns the non-empty segments of {@code bucket}, which is output of {@code producer}, with their consumers. */
+    public List<LaneEvent.Rows> addressRows(QueryPlan.StageInput producer, EncodedBucket bucket) {
+        int stage = findConsumer(producer);
+        return IntStream.range(0, bucket.segments().size())
+                .filter(partition -> bucket.segments().get(partition).getRowCount() > 0)
+                .mapToObj(partition -> new LaneEvent.Rows(
+                        new PlanFragment(stage, partition),
+                        findPort(stage, producer),
+                        bucket.segments().get(partition)))
+                .toList();
+    }
+
+    /** Returns the stage that reads {@code producer}, which must not be the last stage. */
+    public int findConsumer(QueryPlan.StageInput producer) {
         int stage = 0;
-        while (findPort(stage, new QueryPlan.StageInput(true, scan)) < 0) {
+        while (findPort(stage, producer) < 0) {
             stage++;
         }
         return stage;

@@ -1,0 +1,39 @@
+package org.australis.dataflow.chain;
+
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
+import org.australis.dataflow.step.StepResources;
+import org.australis.transport.Endpoint;
+
+/** What the parts of one {@link ChainMember} share. {@code updateRequester} schedules its next update. */
+record ChainContext(
+        Endpoint endpoint,
+        StepResources resources,
+        EventLog.Memory logMemory,
+        DeployedQuery query,
+        PlanGraph graph,
+        PlanFragment fragment,
+        Runnable updateRequester) {
+    long getNowNanos() {
+        return endpoint.monotonicNanos();
+    }
+
+    /** Returns how long a tree may take to reach a stage on all paths, and to find its root there, before another is requested. */
+    long getSlackNanos() {
+        return Math.min(
+                endpoint.timeouts().failureTimeoutNanos(), query.getEntry().maxDelayNanos() / 10);
+    }
+
+    /** Returns the longest outage after which a consumer can continue a tree. */
+    long getRetentionNanos() {
+        return 5 * endpoint.timeouts().sessionTimeoutNanos();
+    }
+
+    FragmentId toFragmentId(PlanFragment other) {
+        return new FragmentId(query.getEntry().id(), other.stage(), other.partition());
+    }
+
+    void requestUpdate() {
+        updateRequester.run();
+    }
+}

@@ -1,0 +1,113 @@
+package org.australis.dataflow.chain;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A replica's sessions to all replicas of its producers and adjacent heads. It combines their offers. */
+final class ChainInputs {
+    private final ChainContext context;
+    private final LaneReceiver.Listener listener;
+    private final List<PlanFragment> producers;
+    private final List<PlanFragment> adjacentHeads;
+    private final Map<PlanFragment, List<LaneReceiver>> receiversByFragment = new TreeMap<>();
+    private List<LaneReceiver> receivers = List.of();
+
+    ChainInputs(ChainContext context, LaneReceiver.Listener listener) {
+        this.context = context;
+        this.listener = listener;
+        producers = context.graph().listProducers(context.fragment().stage());
+        adjacentHeads = context.graph().listAdjacentHeads(context.fragment().stage());
+    }
+
+    List<LaneReceiver> getReceivers() {
+        return receivers;
+    }
+
+    /** Connects to the replicas that the catalog lists. */
+    void updateReplicas() {
+        producers.forEach(producer -> updateReplicas(producer, false));
+        adjacentHeads.forEach(head -> updateReplicas(head, true));
+        receivers = receiversByFragment.values().stream().flatMap(List::stream).toList();
+    }
+
+    private void updateReplicas(PlanFragment fragment, boolean isHead) {
+        List<String> addedNodes = new ArrayList<>(context.query().getReplicas(fragment.stage(), fragment.partition()));
+        List<LaneReceiver> current = receiversByFragment.computeIfAbsent(fragment, _ -> new ArrayList<>());
+        for (LaneReceiver receiver : List.copyOf(current)) {
+            if (!addedNodes.remove(receiver.getNode())) {
+                receiver.close();
+                current.remove(receiver);
+            }
+        }
+        addedNodes.forEach(node -> current.add(new LaneReceiver(context, fragment, isHead, node, listener)));
+    }
+
+    void sendToAll(LaneMessage message) {
+        receivers.forEach(receiver -> receiver.sendMessage(message));
+    }
+
+    /** Returns whether each producer has a reachable replica whose stable output is current. */
+    boolean areProducersCurrent() {
+        return producers.stream().allMatch(producer -> streamOffers(producer).anyMatch(LaneMessage.Offer::isCurrent));
+    }
+
+    /** Returns the route with the fewest omissions from each head that reaches this replica. */
+    List<Route> listRoutes() {
+        return Stream.concat(
+                        adjacentHeads.stream().flatMap(this::streamRoutes),
+                        producers.stream()
+                                .flatMap(this::streamRoutes)
+                                .map(Route::clearOmissions)
+                                .distinct()
+                                .map(this::joinRoutes))
+                .toList();
+    }
+
+    /** Returns the fragments from each of which this replica needs every event of {@code tree}. */
+    List<PlanFragment> listSenders(LaneTree tree) {
+        Route route = tree.route();
+        return adjacentHeads.contains(route.headFragment())
+                ? List.of(route.headFragment())
+                : producers.stream()
+                        .filter(producer -> !route.omittedFragments().contains(producer))
+                        .toList();
+    }
+
+    boolean isOffered(LaneTree tree) {
+        return receivers.stream()
+                .anyMatch(receiver -> receiver.getOffer().trees().contains(tree));
+    }
+
+    /** Returns whether the events of {@code tree} arrive from all of its senders. */
+    boolean isViable(LaneTree tree) {
+        return listSenders(tree).stream()
+                .allMatch(sender -> streamOffers(sender)
+                        .anyMatch(offer -> offer.viableTreeIds().contains(tree.id())
+                                && offer.trees().contains(tree)));
+    }
+
+    /** A producer that has no route from the head is omitted. */
+    private Route joinRoutes(Route head) {
+        Route joined = head;
+        for (PlanFragment producer : producers) {
+            joined = joined.omitFragments(streamRoutes(producer)
+                    .filter(head::hasSameHead)
+                    .map(Route::omittedFragments)
+                    .min(Comparator.comparingInt(List::size))
+                    .orElse(List.of(producer)));
+        }
+        return joined;
+    }
+
+    private Stream<Route> streamRoutes(PlanFragment fragment) {
+        return streamOffers(fragment).flatMap(offer -> offer.routes().stream());
+    }
+
+    private Stream<LaneMessage.Offer> streamOffers(PlanFragment fragment) {
+        return receiversByFragment.getOrDefault(fragment, List.of()).stream().map(LaneReceiver::getOffer);
+    }
+}

@@ -1,0 +1,272 @@
+package org.australis.dataflow.chain;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Label;
+import org.australis.dataflow.stage.StableState;
+import org.australis.dataflow.step.FragmentProgram;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's part in the lane protocol: it follows the trees that reach it, offers them to its consumers, and may be a head. */
+public final class ChainMember {
+    /** A follower that is behind applies this many events per task. */
+    private static final int MAX_EVENT_COUNT = 8;
+
+    private final ChainContext context;
+    private final FragmentProgram program;
+    private final LocalReplica replica;
+    private final Runnable closeListener;
+    private final ChainInputs inputs;
+    private final LaneSender headSender;
+    private final LaneSender stageSender;
+    private final HeadRole head;
+
+    /** Null except in the last stage. */
+    private final @Nullable HeldOutput result;
+
+    private final Map<Long, TreeFollower> followers = new LinkedHashMap<>();
+    private LaneMessage.Offer headOffer = LaneMessage.Offer.NONE;
+    private LaneMessage.Offer stageOffer = LaneMessage.Offer.NONE;
+    private LaneMessage.Demand demand = LaneMessage.Demand.NONE;
+    private boolean hadScanInput;
+    private long lastCurrentNanos;
+    private boolean areOffersStale = true;
+    private boolean isUpdateScheduled;
+    private boolean isClosed;
+
+    ChainMember(
+            Function<Runnable, ChainContext> contextFactory,
+            FragmentProgram program,
+            LocalReplica replica,
+            Runnable closeListener) {
+        context = contextFactory.apply(this::requestUpdate);
+        this.program = program;
+        this.replica = replica;
+        this.closeListener = closeListener;
+        inputs = new ChainInputs(context, new InputListener());
+        headSender = new LaneSender(context, this::invalidateOffers);
+        stageSender = new LaneSender(context, this::invalidateOffers);
+        head = new HeadRole(context, replica, headSender);
+        result = context.fragment().stage()
+                        == context.query().getEntry().stages().size() - 1
+                ? new HeldOutput(context)
+                : null;
+        lastCurrentNanos = context.getNowNanos();
+    }
+
+    /** Connects to the replicas that the catalog lists. */
+    public void updateReplicas() {
+        inputs.updateReplicas();
+        invalidateOffers();
+    }
+
+    /** Reacts to timeouts, and to changes of the replica. */
+    public void poll() {
+        inputs.getReceivers().forEach(LaneReceiver::checkReachability);
+        if (!isCurrent()
+                || !followers.isEmpty()
+                || replica.getCondition() != LocalReplica.Condition.CURRENT
+                || replica.hasScanInput() != hadScanInput) {
+            invalidateOffers();
+        }
+    }
+
+    /** Returns whether the stable output meets its deadline on some path through all stages up to this replica. */
+    public boolean isCurrent() {
+        return stageOffer.isCurrent();
+    }
+
+    /** Returns the label of the newest tentative output, or {@link Label#STABLE} if none is needed or beyond the stable output. */
+    public Label findNewestLabel() {
+        long stableFrontier = replica.getStableState().getOutputFrontier();
+        return followers.values().stream()
+                .filter(follower -> !isCurrent() && follower.getFrontier() > stableFrontier)
+                .max(Comparator.comparingLong(TreeFollower::getFrontier))
+                .map(TreeFollower::getNewestLabel)
+                .orElse(Label.STABLE);
+    }
+
+    /** Returns the first time from {@code cursor} on at which a tree still needs the stable state, or {@code Timestamps.END}. */
+    public long findRootLimit(long cursor) {
+        long limit = Timestamps.END;
+        for (TreeFollower follower : followers.values()) {
+            long rootTime = follower.findPendingRootTime();
+            limit = rootTime >= cursor ? Math.min(limit, rootTime) : limit;
+        }
+        return limit;
+    }
+
+    /** Returns the smallest announced committed frontier of the reachable heads that passes {@code filter}, or {@code Timestamps.END}. */
+    public long findPeerFrontier(LongPredicate filter) {
+        long minFrontier = Timestamps.END;
+        for (LaneReceiver receiver : inputs.getReceivers()) {
+            long frontier = receiver.getCommittedFrontier();
+            minFrontier = frontier < minFrontier && filter.test(frontier) ? frontier : minFrontier;
+        }
+        return minFrontier;
+    }
+
+    /** Tells the other replicas of the stages without producers up to which time this one could advance its stable lane. */
+    public void announceCommittedFrontier(long frontier) {
+        headSender.sendCommittedFrontier(frontier);
+    }
+
+    public long countStateBytes() {
+        return followers.values().stream()
+                .mapToLong(TreeFollower::countStateBytes)
+                .sum();
+    }
+
+    /** Frees {@link #countStateBytes}. */
+    public void refuseTrees() {
+        followers.values().forEach(follower -> follower.refuseTree("the node lacks memory"));
+    }
+
+    public void close() {
+        isClosed = true;
+        head.close();
+        removeFollowers(_ -> true);
+        inputs.getReceivers().forEach(LaneReceiver::close);
+        headSender.close();
+        stageSender.close();
+        closeListener.run();
+    }
+
+    LaneSender getSender(boolean isHead) {
+        return isHead ? headSender : stageSender;
+    }
+
+    private void invalidateOffers() {
+        areOffersStale = true;
+        requestUpdate();
+    }
+
+    private void requestUpdate() {
+        if (!isUpdateScheduled) {
+            isUpdateScheduled = true;
+            context.endpoint().scheduler().executeComputation(0, () -> {
+                boolean hasMoreEvents = false;
+                try {
+                    hasMoreEvents = !isClosed && runUpdate();
+                } catch (RuntimeException exception) {
+                    replica.onFailure(exception);
+                }
+                isUpdateScheduled = false;
+                if (hasMoreEvents) {
+                    requestUpdate();
+                }
+            });
+        }
+    }
+
+    /** Returns whether some follower has further events to apply. */
+    private boolean runUpdate() {
+        if (areOffersStale) {
+            areOffersStale = false;
+            updateOffers();
+        }
+        StableState stable = replica.getStableState();
+        for (TreeFollower follower : followers.values()) {
+            if (follower.tryCopyRoot(stable)) {
+                replica.resumeStableLane();
+            }
+            int eventCount = 0;
+            while (eventCount < MAX_EVENT_COUNT && follower.tryApplyEvent(stable.getCursor())) {
+                eventCount++;
+            }
+        }
+        headSender.sendTrees(headOffer);
+        stageSender.sendTrees(stageOffer);
+        head.resumeSteps();
+        if (result != null) {
+            result.publishDueOutput(replica, !isCurrent());
+        }
+        return followers.values().stream().anyMatch(TreeFollower::hasNextEvent);
+    }
+
+    private void updateOffers() {
+        long stableFrontier = replica.getStableState().getOutputFrontier();
+        List<Route> routes = inputs.listRoutes();
+        hadScanInput = replica.hasScanInput();
+        headOffer = head.updateTrees(routes);
+        // The stable lane must not pass the root of an own tree before that tree's offer has arrived here.
+        addFollowers(headOffer.trees());
+        removeFollowers(follower ->
+                follower.checkExpiry(stableFrontier) && !headOffer.trees().contains(follower.getTree()));
+        List<LaneTree> viableTrees = listTrees(TreeFollower::isViable);
+        boolean isCurrent = switch (replica.getCondition()) {
+            case COMPLETE -> true;
+            case CURRENT -> inputs.areProducersCurrent() && (result == null || !result.isOverdue(stableFrontier));
+            case BEHIND, LATE -> false;
+        };
+        lastCurrentNanos = isCurrent() ? context.getNowNanos() : lastCurrentNanos;
+        stageOffer = new LaneMessage.Offer(
+                isCurrent,
+                routes,
+                listTrees(follower -> !follower.hasEnded()),
+                viableTrees.stream().map(LaneTree::id).toList());
+        LaneMessage.Demand newDemand = result == null || isCurrent
+                ? stageSender.collectDemand()
+                : DemandRule.computeDemand(
+                        routes, viableTrees, context.getNowNanos() - lastCurrentNanos > context.getSlackNanos());
+        if (!newDemand.equals(demand)) {
+            demand = newDemand;
+            inputs.sendToAll(demand);
+        }
+    }
+
+    private List<LaneTree> listTrees(Predicate<TreeFollower> filter) {
+        return followers.values().stream()
+                .filter(filter)
+                .map(TreeFollower::getTree)
+                .toList();
+    }
+
+    private void addFollowers(List<LaneTree> trees) {
+        for (LaneTree tree : trees) {
+            followers.computeIfAbsent(
+                    tree.id(), id -> new TreeFollower(context, tree, program, inputs, stageSender.openLog(id), result));
+        }
+    }
+
+    private void removeFollowers(Predicate<TreeFollower> condition) {
+        for (LaneTree tree : listTrees(condition)) {
+            Objects.requireNonNull(followers.remove(tree.id())).close();
+            stageSender.closeLog(tree.id());
+        }
+    }
+
+    private final class InputListener implements LaneReceiver.Listener {
+        @Override
+        public void onOpen(LaneReceiver receiver) {
+            followers.values().forEach(follower -> receiver.sendMessage(follower.createAcknowledgement()));
+            receiver.sendMessage(demand);
+        }
+
+        @Override
+        public void onOffer(List<LaneTree> trees) {
+            addFollowers(trees);
+            invalidateOffers();
+        }
+
+        @Override
+        public void onEvent(PlanFragment producer, LaneMessage.Event event) {
+            TreeFollower follower = followers.get(event.treeId());
+            if (follower != null) {
+                follower.acceptEvent(producer, event);
+            }
+        }
+
+        @Override
+        public void onCommittedFrontier() {
+            replica.resumeStableLane();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package org.australis.dataflow.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends the trees of which a replica is the head. */
+final class HeadRole {
+    private static final class OwnTree {
+        final LaneTree tree;
+        final LocalReplica.TreeDriver driver;
+        final long creationNanos;
+        long lastUseNanos;
+
+        OwnTree(LaneTree tree, LocalReplica.TreeDriver driver, long creationNanos) {
+            this.tree = tree;
+            this.driver = driver;
+            this.creationNanos = creationNanos;
+            lastUseNanos = creationNanos;
+        }
+    }
+
+    private final ChainContext context;
+    private final LocalReplica replica;
+    private final LaneSender sender;
+    private final Route ownRoute;
+
+    /** Bounds a round trip through the chain: a tree outlasts its last use by this, and is not started twice within it. */
+    private final long demandTimeoutNanos;
+
+    private final List<OwnTree> trees = new ArrayList<>();
+
+    /** The tree that was started when the stable lane became late. It needs no demand while that lasts. */
+    private @Nullable OwnTree mainTree;
+
+    HeadRole(ChainContext context, LocalReplica replica, LaneSender sender) {
+        this.context = context;
+        this.replica = replica;
+        this.sender = sender;
+        ownRoute = new Route(context.fragment(), context.endpoint().name(), List.of())
+                .omitFragments(context.graph().listProducers(context.fragment().stage()));
+        demandTimeoutNanos = context.endpoint().timeouts().sessionTimeoutNanos();
+    }
+
+    /** Applies the demand, and returns this head's offer. {@code routes} are those that reach the replica. */
+    LaneMessage.Offer updateTrees(List<Route> routes) {
+        long now = context.getNowNanos();
+        closeTrees(own -> own.driver.hasEnded());
+        if (!context.fragment().equals(PlanFragment.FIRST) || replica.getCondition() != LocalReplica.Condition.LATE) {
+            mainTree = null;
+        } else if (!trees.contains(mainTree)) {
+            mainTree = findOrStartTree(ownRoute, true);
+        }
+        boolean isHead = replica.hasScanInput()
+                && routes.stream().noneMatch(route -> route.headFragment().compareTo(context.fragment()) < 0);
+        LaneMessage.Demand demand = sender.collectDemand();
+        for (Route request : demand.requests()) {
+            if (isHead && request.hasSameHead(ownRoute)) {
+                findOrStartTree(request, false);
+            }
+        }
+        for (OwnTree own : trees) {
+            if (own.equals(mainTree) || demand.usedTreeIds().contains(own.tree.id())) {
+                own.lastUseNanos = now;
+            }
+        }
+        closeTrees(own -> now - own.lastUseNanos > demandTimeoutNanos);
+        return new LaneMessage.Offer(
+                false,
+                isHead ? List.of(ownRoute) : List.of(),
+                trees.stream().map(own -> own.tree).toList(),
+                trees.stream().map(own -> own.tree.id()).toList());
+    }
+
+    void resumeSteps() {
+        trees.forEach(own -> own.driver.resumeSteps());
+    }
+
+    void close() {
+        closeTrees(_ -> true);
+    }
+
+    private @Nullable OwnTree findOrStartTree(Route route, boolean hasStableRoot) {
+        long now = context.getNowNanos();
+        for (OwnTree own : trees) {
+            if (own.tree.route().equals(route)
+                    && own.tree.hasStableRoot() == hasStableRoot
+                    && now - own.creationNanos <= demandTimeoutNanos) {
+                return own;
+            }
+        }
+        long id = context.endpoint().environment().random().nextLong();
+        LocalReplica.TreeDriver driver = replica.tryStartTree(hasStableRoot, sender.openLog(id));
+        if (driver == null) {
+            sender.closeLog(id);
+            return null;
+        }
+        trees.add(new OwnTree(new LaneTree(id, route, hasStableRoot, driver.getRootTime()), driver, now));
+        return trees.getLast();
+    }
+
+    private void closeTrees(Predicate<OwnTree> condition) {
+        for (OwnTree own : trees.stream().filter(condition).toList()) {
+            trees.remove(own);
+            own.driver.close();
+            sender.closeLog(own.tree.id());
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package org.australis.dataflow.chain;
+
+import java.util.Objects;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.deployment.FragmentId;
+import org.australis.dataflow.feed.Label;
+import org.australis.dataflow.feed.LabelCodec;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.input.wire.MessageHeader;
+import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the messages of one session. A reader ignores unknown types and added fields. */
+final class LaneCodec {
+    /** The ordinals are part of the wire format. */
+    private enum Type {
+        SUBSCRIBE,
+        DEMAND,
+        ACKNOWLEDGEMENT,
+        OFFER,
+        COMMITTED_FRONTIER,
+        FORK,
+        STEP,
+        DISCARD
+    }
+
+    private static final Type[] TYPES = Type.values();
+
+    private final Session session;
+    private final LabelCodec labels = new LabelCodec();
+
+    LaneCodec(Session session) {
+        this.session = session;
+    }
+
+    void sendMessage(LaneMessage message) {
+        session.send(writer -> writeMessage(writer, message));
+    }
+
+    /** Returns null for an unknown type. */
+    @Nullable
+    LaneMessage readMessage(WireReader reader) {
+        Type type = MessageHeader.readType(reader, TYPES);
+        if (type == null) {
+            return null;
+        }
+        return switch (type) {
+            case SUBSCRIBE ->
+                new LaneMessage.Subscribe(FragmentId.read(reader), reader.readBoolean(), PlanFragment.read(reader));
+            case DEMAND -> new LaneMessage.Demand(reader.readList(WireReader::readLong), reader.readList(Route::read));
+            case ACKNOWLEDGEMENT -> new LaneMessage.Acknowledgement(reader.readLong(), reader.readVarLong());
+            case OFFER ->
+                new LaneMessage.Offer(
+                        reader.readBoolean(),
+                        reader.readList(Route::read),
+                        reader.readList(LaneTree::read),
+                        reader.readList(WireReader::readLong));
+            case COMMITTED_FRONTIER -> new LaneMessage.CommittedFrontier(reader.readLong());
+            case FORK, STEP, DISCARD ->
+                new LaneMessage.Event(
+                        reader.readLong(), reader.readVarLong(), reader.readVarLong(), readEvent(reader, type));
+        };
+    }
+
+    private void writeMessage(WireWriter writer, LaneMessage message) {
+        switch (message) {
+            case LaneMessage.Subscribe subscribe -> {
+                MessageHeader.writeType(writer, Type.SUBSCRIBE);
+                subscribe.producer().write(writer);
+                writer.writeBoolean(subscribe.isHead());
+                subscribe.consumer().write(writer);
+            }
+            case LaneMessage.Demand demand -> {
+                MessageHeader.writeType(writer, Type.DEMAND);
+                writer.writeList(demand.usedTreeIds(), WireWriter::writeLong);
+                writer.writeList(demand.requests(), (_, route) -> route.write(writer));
+            }
+            case LaneMessage.Acknowledgement acknowledgement -> {
+                MessageHeader.writeType(writer, Type.ACKNOWLEDGEMENT);
+                writer.writeLong(acknowledgement.treeId());
+                writer.writeVarLong(acknowledgement.nextSequence());
+            }
+            case LaneMessage.Offer offer -> {
+                MessageHeader.writeType(writer, Type.OFFER);
+                writer.writeBoolean(offer.isCurrent());
+                writer.writeList(offer.routes(), (_, route) -> route.write(writer));
+                writer.writeList(offer.trees(), (_, tree) -> tree.write(writer));
+                writer.writeList(offer.viableTreeIds(), WireWriter::writeLong);
+            }
+            case LaneMessage.CommittedFrontier frontier -> {
+                MessageHeader.writeType(writer, Type.COMMITTED_FRONTIER);
+                writer.writeLong(frontier.time());
+            }
+            case LaneMessage.Event event -> writeEvent(writer, event);
+        }
+    }
+
+    private void writeEvent(WireWriter writer, LaneMessage.Event message) {
+        switch (message.event()) {
+            case LaneEvent.Fork fork -> {
+                writeEventHeader(writer, Type.FORK, message, fork.lane());
+                writer.writeVarLong(fork.parent());
+                writer.writeLong(fork.time());
+            }
+            case LaneEvent.Step step -> {
+                writeEventHeader(writer, Type.STEP, message, step.lane());
+                writer.writeLong(step.to());
+                writer.writeBoolean(step.isWarmUp());
+                writer.writeLong(step.originNanos());
+                labels.write(writer, Objects.requireNonNullElse(step.newLabel(), Label.STABLE));
+                writer.writeList(step.rows(), (_, rows) -> {
+                    rows.consumer().write(writer);
+                    writer.writeVarLong(rows.port());
+                    rows.segment().write(writer);
+                });
+            }
+            case LaneEvent.Discard discard -> writeEventHeader(writer, Type.DISCARD, message, discard.lane());
+        }
+    }
+
+    private static void writeEventHeader(WireWriter writer, Type type, LaneMessage.Event message, int lane) {
+        MessageHeader.writeType(writer, type);
+        writer.writeLong(message.treeId());
+        writer.writeVarLong(message.sequence());
+        writer.writeVarLong(message.byteCount());
+        writer.writeVarLong(lane);
+    }
+
+    private LaneEvent readEvent(WireReader reader, Type type) {
+        int lane = reader.readVarInt();
+        if (type != Type.STEP) {
+            return type == Type.FORK
+                    ? new LaneEvent.Fork(lane, reader.readVarInt(), reader.readLong())
+                    : new LaneEvent.Discard(lane);
+        }
+        long to = reader.readLong();
+        boolean isWarmUp = reader.readBoolean();
+        long originNanos = reader.readLong();
+        Label label = labels.read(reader);
+        return new LaneEvent.Step(
+                lane,
+                to,
+                isWarmUp,
+                originNanos == OriginTimeline.NO_ORIGIN ? originNanos : session.toLocalNanos(originNanos),
+                label.isStable() ? null : label,
+                reader.readList(
+                        _ -> new LaneEvent.Rows(PlanFragment.read(reader), reader.readVarInt(), Segment.read(reader))));
+    }
+}

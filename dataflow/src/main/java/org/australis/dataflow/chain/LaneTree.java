@@ -1,0 +1,35 @@
+package org.australis.dataflow.chain;
+
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+
+/**
+ * Identifies the lanes of one head that descend from one state, the root. Their history is one sequence of {@link LaneEvent}s.
+ *
+ * @param id random, so that a restarted head repeats none
+ * @param hasStableRoot whether the root is each stage's stable state at {@code rootTime}. Otherwise it is empty.
+ */
+record LaneTree(long id, Route route, boolean hasStableRoot, long rootTime) {
+    /** Returns whether a replica that follows this tree has no use for {@code other}. */
+    boolean supersedesTree(LaneTree other) {
+        if (!route.coversRoute(other.route) || !other.route.coversRoute(route)) {
+            return route.coversRoute(other.route);
+        }
+        if (hasStableRoot != other.hasStableRoot) {
+            return hasStableRoot;
+        }
+        return route.hasSameHead(other.route)
+                && (hasStableRoot ? rootTime > other.rootTime : rootTime < other.rootTime);
+    }
+
+    void write(WireWriter writer) {
+        writer.writeLong(id);
+        route.write(writer);
+        writer.writeBoolean(hasStableRoot);
+        writer.writeLong(rootTime);
+    }
+
+    static LaneTree read(WireReader reader) {
+        return new LaneTree(reader.readLong(), Route.read(reader), reader.readBoolean(), reader.readLong());
+    }
+}

@@ -1,0 +1,54 @@
+package org.australis.dataflow.chain;
+
+import org.australis.dataflow.stage.StableState;
+import org.australis.dataflow.step.EncodedBucket;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link ChainMember} needs from its replica's stable lane, input and output. All calls are on the event loop. */
+public interface LocalReplica {
+    /** The state of the stable lane. */
+    enum Condition {
+        /** It has all input that it will ever read. */
+        COMPLETE,
+        /** It meets its deadline, if its producers do. */
+        CURRENT,
+        /** It gets no input, or reads backlog and knows of no live input. */
+        BEHIND,
+        /** Live input beyond it has passed its deadline. */
+        LATE
+    }
+
+    /** The SUnion, the lane rule and the scans of one tree. */
+    interface TreeDriver {
+        long getRootTime();
+
+        /** Continues if the log has become writable. */
+        void resumeSteps();
+
+        /** Returns whether the lanes cannot continue, for example at a new version of the query's streams. */
+        boolean hasEnded();
+
+        void close();
+    }
+
+    Condition getCondition();
+
+    /** Returns whether some source's input reaches the scans that this replica would run as a head. */
+    boolean hasScanInput();
+
+    /** See {@code StageRun.getStableState}. */
+    StableState getStableState();
+
+    /** The result of {@link ChainMember#findRootLimit} or {@link ChainMember#findPeerFrontier} may have risen. */
+    void resumeStableLane();
+
+    /** Starts lanes that append their events to {@code log}. Returns null if the root is not available now. */
+    @Nullable
+    TreeDriver tryStartTree(boolean hasStableRoot, EventLog log);
+
+    /** Delivers output of the last stage. */
+    void publishTentative(EncodedBucket bucket, long originNanos);
+
+    /** See {@code StageOutput.onFailure}. */
+    void onFailure(RuntimeException error);
+}

@@ -1,0 +1,313 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.chain.ChainHost;
+import org.australis.dataflow.chain.ChainMember;
+import org.australis.dataflow.chain.EventLog;
+import org.australis.dataflow.chain.LocalReplica;
+import org.australis.dataflow.chain.PlanFragment;
+import org.australis.dataflow.chain.PlanGraph;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.Label;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.input.InputRows;
+import org.australis.dataflow.input.Provenance;
+import org.australis.dataflow.stage.ProducerFeeds;
+import org.australis.dataflow.stage.StableState;
+import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.step.EncodedBucket;
+import org.australis.dataflow.step.FragmentProgram;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a fragment in a plan with several. Its own lanes are only the stable one, which reads committed table rows and the stable
+ * output of the producing stages. Its {@link ChainMember} runs the tentative lanes.
+ */
+final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Listener {
+    /** That of the producers' rows, which are stable. */
+    private static final Provenance STABLE_PROVENANCE = new Provenance() {
+        @Override
+        public boolean vouchesFor(long to) {
+            return true;
+        }
+
+        @Override
+        public boolean canVouchFor(long to) {
+            return true;
+        }
+    };
+
+    private final ProducerFeeds producers;
+    private final ChainMember member;
+    private final boolean hasProducers;
+    private final List<ScanLanes> trees = new ArrayList<>();
+    private boolean hasScanInput;
+
+    /** Whether the stable lane must pause between two steps, so that a tree can fork its scans. */
+    private boolean isRootAwaited;
+
+    ChainedRun(
+            HeadContext context,
+            ChainHost chains,
+            DeployedQuery query,
+            PlanFragment fragment,
+            FragmentProgram stage,
+            StableState state,
+            StageOutput output,
+            ScanErrorCounter scanErrors) {
+        super(context, query, fragment, stage, state, output, scanErrors);
+        producers = new ProducerFeeds(
+                chains.getEndpoint(), query, fragment.stage(), fragment.partition(), state.getCursor(), this);
+        member = chains.createMember(query, fragment, stage, this);
+        hasProducers = !query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan);
+    }
+
+    @Override
+    public void poll() {
+        producers.poll();
+        producers.advanceTo(getStableState().getCursor());
+        super.poll();
+        if (!isClosed()) {
+            member.poll();
+            output.setProducerFailure(producers.findFailure(getStableState().getOutputFrontier()));
+        }
+    }
+
+    @Override
+    public boolean tryUpdateStreams() {
+        if (!super.tryUpdateStreams()) {
+            return false;
+        }
+        trees.forEach(ScanLanes::updateStreams);
+        return true;
+    }
+
+    @Override
+    public void updateProducers() {
+        super.updateProducers();
+        producers.updateReplicas();
+        member.updateReplicas();
+    }
+
+    @Override
+    public void reportCheckpoint(long cursor) {
+        super.reportCheckpoint(cursor);
+        producers.reportCheckpoint(cursor);
+    }
+
+    @Override
+    public boolean isInputTrimmed() {
+        return super.isInputTrimmed() || producers.isTrimmed();
+    }
+
+    @Override
+    public boolean isInputTrimmedEverywhere() {
+        return super.isInputTrimmedEverywhere() || (!isClosed() && producers.isTrimmedEverywhere());
+    }
+
+    @Override
+    public Status getStatus() {
+        Label label = member.findNewestLabel();
+        Feed feed = output.getFeeds().getFirst();
+        if (!label.isStable() || feed.getLiveFrontier() > feed.getStableFrontier()) {
+            return new Status(
+                    driver.isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING,
+                    feed.getLiveFrontier() > feed.getStableFrontier()
+                            ? feed.getMissingAtLiveFrontier()
+                            : MissingInputs.mergeReturnedInput(label.missing()));
+        }
+        return super.getStatus();
+    }
+
+    @Override
+    public StableState close() {
+        member.close();
+        producers.close();
+        return super.close();
+    }
+
+    @Override
+    public long getTentativeBytes() {
+        return member.countStateBytes()
+                + trees.stream().mapToLong(ScanLanes::countStateBytes).sum();
+    }
+
+    @Override
+    public void discardTentativeState() {
+        super.discardTentativeState();
+        member.refuseTrees();
+        trees.forEach(ScanLanes::close);
+    }
+
+    @Override
+    public boolean allowsForks() {
+        return false;
+    }
+
+    @Override
+    public long getProducerFrontier() {
+        return producers.getStableFrontier();
+    }
+
+    @Override
+    public long limitStep(Lane lane, long limit) {
+        if (isRootAwaited && getCondition() == Condition.LATE) {
+            return Timestamps.BEGINNING;
+        }
+        long cursor = getStableState().getCursor();
+        long end = Math.min(
+                limit,
+                Math.min(
+                        member.findRootLimit(cursor),
+                        Math.max(cursor, member.findPeerFrontier(this::mustWaitForPeer))));
+        return end <= cursor
+                ? end
+                : producers.findStepEnd(
+                        cursor,
+                        end,
+                        states.getStableState().getProgram().getStage().stepRowCount());
+    }
+
+    @Override
+    public Map<Integer, InputRows> readProducerRows(StepPlan plan) {
+        LaneState stable = states.getStableState();
+        Map<Integer, InputRows> rowsByPort = new TreeMap<>();
+        if (stable.getCursor() < plan.limit()) {
+            producers
+                    .read(stable.getCursor(), plan.limit())
+                    .forEach((port, segments) -> rowsByPort.put(
+                            stable.getProgram().getScans().size() + port,
+                            new InputRows(
+                                    plan.limit(),
+                                    segments.stream()
+                                            .mapToLong(Segment::getRowCount)
+                                            .sum(),
+                                    () -> segments.stream()
+                                            .flatMap(segment -> segment.decodeParts().stream())
+                                            .toList(),
+                                    STABLE_PROVENANCE)));
+        }
+        return rowsByPort;
+    }
+
+    @Override
+    public Condition getCondition() {
+        if (union.getStableFrontier() >= query.findOutputEnd()) {
+            return Condition.COMPLETE;
+        }
+        if (lanes.isStableLaneLate()) {
+            return Condition.LATE;
+        }
+        return output.isStalled() || super.isBehind() ? Condition.BEHIND : Condition.CURRENT;
+    }
+
+    @Override
+    public boolean hasScanInput() {
+        return hasScanInput;
+    }
+
+    @Override
+    public void resumeStableLane() {
+        union.onChange();
+    }
+
+    @Override
+    public @Nullable TreeDriver tryStartTree(boolean hasStableRoot, EventLog log) {
+        LaneState stable = states.getStableState();
+        HeadProgram program =
+                stable.getProgram().omitStage(new PlanGraph(query.getEntry().plan()));
+        long outputFrom =
+                hasStableRoot ? stable.getCursor() : union.getTimeline().getLiveFrom();
+        isRootAwaited = hasStableRoot ? stable.isStepStarted() : isRootAwaited;
+        if (hasStableRoot ? isRootAwaited : outputFrom == Timestamps.END) {
+            return null;
+        }
+        LaneOperators root = hasStableRoot
+                ? stable.getOperators().forkScans(program)
+                : LaneOperators.createEmpty(
+                        program,
+                        outputFrom,
+                        Timestamps.subtract(outputFrom, Math.min(program.getMaxLookback(), LaneSet.HORIZON)));
+        trees.removeIf(ScanLanes::hasEnded);
+        trees.add(new ScanLanes(context, query, union.getTimeline(), root, outputFrom, hasStableRoot, log, output));
+        return trees.getLast();
+    }
+
+    @Override
+    public void publishTentative(EncodedBucket bucket, long originNanos) {
+        TentativePublisher.publishBucket(output, bucket, originNanos);
+    }
+
+    @Override
+    public void onLiveSpan(long from, long to, long originNanos) {
+        union.onLiveSpan(StreamSets.EMPTY, from, to, originNanos);
+    }
+
+    @Override
+    public void onChange() {
+        union.onChange();
+    }
+
+    @Override
+    public void onFailure(RuntimeException error) {
+        output.onFailure(error);
+    }
+
+    @Override
+    void runTick() {
+        super.runTick();
+        if (!hasProducers && !isClosed()) {
+            member.announceCommittedFrontier(union.getStableFrontier());
+        }
+    }
+
+    @Override
+    boolean isBehind() {
+        return super.isBehind() || !member.isCurrent();
+    }
+
+    @Override
+    @Nullable
+    List<MissingInput> findStallCause() {
+        List<@Nullable List<MissingInput>> causes = new ArrayList<>();
+        if (union.getInputs().hasOpenEventScan()) {
+            causes.add(super.findStallCause());
+        }
+        hasScanInput = causes.contains(List.<MissingInput>of());
+        if (producers.getStableFrontier() != Timestamps.END) {
+            causes.add(producers.findStallCause());
+        }
+        if (causes.contains(List.<MissingInput>of())) {
+            return List.of();
+        }
+        return causes.contains(null)
+                ? null
+                : MissingInputs.merge(causes.stream()
+                        .flatMap(cause -> Objects.requireNonNull(cause).stream())
+                        .toList());
+    }
+
+    /**
+     * Returns whether the stable lane stops at the committed frontier of another replica without producers. If one fault blocks both,
+     * they then have their stable state at the same time, at which a tree can have its root. A peer that falls behind alone is passed.
+     */
+    private boolean mustWaitForPeer(long peerFrontier) {
+        OriginTimeline timeline = union.getTimeline();
+        long originNanos = timeline.findOrigin(peerFrontier);
+        long slackNanos = query.getEntry().maxDelayNanos() / 10;
+        return originNanos != OriginTimeline.NO_ORIGIN
+                && getNowNanos() - originNanos < timeline.getDeadlineNanos() + slackNanos
+                && union.getStableFrontier() <= timeline.findLastSentBy(peerFrontier, originNanos + slackNanos);
+    }
+}

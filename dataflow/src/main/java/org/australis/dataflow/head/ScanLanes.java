@@ -1,0 +1,193 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.chain.EventLog;
+import org.australis.dataflow.chain.LaneEvent;
+import org.australis.dataflow.chain.LocalReplica;
+import org.australis.dataflow.chain.PlanGraph;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.feed.Label;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.step.Bucket;
+import org.australis.dataflow.step.EncodedBucket;
+import org.australis.engine.plan.OutputGrid;
+import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
+
+/** The lanes of one tree at its head. They run only scans, and the stable lane of their {@link LaneSet} is the root, which never steps. */
+final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
+    /** A lane as the stages know it. */
+    private static final class AnnouncedLane {
+        final int number;
+        Label label = Label.STABLE;
+
+        AnnouncedLane(int number) {
+            this.number = number;
+        }
+    }
+
+    private final HeadContext context;
+    private final PlanGraph graph;
+    private final EventLog log;
+    private final SUnion union;
+    private final LaneDriver driver;
+    private final LaneSet lanes;
+    private final Runnable tickListener;
+    private final long rootTime;
+    private final Map<Lane, AnnouncedLane> announcedLanes = new HashMap<>();
+    private int nextLaneNumber = LaneEvent.STABLE_ROOT + 1;
+    private long outputFrontier = Timestamps.BEGINNING;
+    private boolean isPaused;
+    private boolean isClosed;
+
+    /** {@code root} has output from {@code outputFrom} on. Unless {@code hasStableRoot}, it lacks all earlier input. */
+    ScanLanes(
+            HeadContext context,
+            DeployedQuery query,
+            OriginTimeline timeline,
+            LaneOperators root,
+            long outputFrom,
+            boolean hasStableRoot,
+            EventLog log,
+            StageOutput output) {
+        this.context = context;
+        this.log = log;
+        graph = new PlanGraph(query.getEntry().plan());
+        rootTime = root.getStageCursor();
+        HeadProgram program = root.getProgram();
+        union = new SUnion(
+                context.input(),
+                query,
+                program.listScanIndexes(),
+                timeline.getDeadlineNanos(),
+                context.ticker()::requestTick,
+                this);
+        driver = new LaneDriver(
+                context,
+                union,
+                program,
+                OutputGrid.find(graph.plan()),
+                new LaneState(new Lane(program.getMaxLookback(), rootTime, outputFrom), root, 0),
+                output,
+                new ScanErrorCounter());
+        lanes = driver.getStates().getLanes();
+        announcedLanes.put(
+                lanes.getStableLane(),
+                new AnnouncedLane(hasStableRoot ? LaneEvent.STABLE_ROOT : LaneEvent.EMPTY_STATE));
+        if (!hasStableRoot) {
+            lanes.addStreams(union.getStreams(), Timestamps.BEGINNING);
+            driver.getStates()
+                    .getStableState()
+                    .setLabeler(new AbsenceLabeler(
+                            program,
+                            program.getScans().stream()
+                                    .map(scan -> scan.program().start())
+                                    .toList()));
+        }
+        // New readers report only the live input of the last seconds, so the input before that is due at once.
+        long dueEnd = timeline.findLastSentBy(
+                timeline.getOverdueFrontier(), context.environment().clock().monotonicNanos() - LaneSet.HORIZON / 4);
+        lanes.recordDeadline(union.getStreams(), timeline.getLiveFrom(), dueEnd);
+        tickListener = driver::updateLanes;
+        context.ticker().addListener(tickListener);
+        context.ticker().requestTick();
+    }
+
+    /** See {@link SUnion#tryUpdateStreams}. The lanes end if they cannot continue. */
+    void updateStreams() {
+        if (!isClosed && !driver.tryUpdateStreams()) {
+            close();
+        }
+    }
+
+    long countStateBytes() {
+        return isClosed ? 0 : driver.getStates().countTentativeBytes();
+    }
+
+    @Override
+    public long getRootTime() {
+        return rootTime;
+    }
+
+    @Override
+    public void resumeSteps() {
+        if (isPaused && log.isWritable()) {
+            isPaused = false;
+            context.ticker().requestTick();
+        }
+    }
+
+    @Override
+    public boolean hasEnded() {
+        return isClosed;
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            context.ticker().removeListener(tickListener);
+            driver.close();
+            union.getInputs().close();
+        }
+    }
+
+    @Override
+    public long limitStep(Lane lane, long limit) {
+        isPaused = !log.isWritable();
+        return isPaused || lane.equals(lanes.getStableLane()) ? Timestamps.BEGINNING : limit;
+    }
+
+    @Override
+    public void onFork(@Nullable Lane parent, LaneState child) {
+        announcedLanes.put(child.getLane(), new AnnouncedLane(nextLaneNumber));
+        log.appendEvent(new LaneEvent.Fork(
+                nextLaneNumber++,
+                parent == null ? LaneEvent.EMPTY_STATE : getAnnouncedLane(parent).number,
+                child.getCursor()));
+    }
+
+    @Override
+    public void onDiscard(Lane lane) {
+        log.appendEvent(new LaneEvent.Discard(getAnnouncedLane(lane).number));
+        announcedLanes.remove(lane);
+    }
+
+    @Override
+    public void onScanOutput(LaneState state, @Nullable EncodedBucket labeledSpan) {
+        List<EncodedBucket> buckets = state.getOperators().takeScanOutput();
+        if (buckets.isEmpty()) {
+            return;
+        }
+        List<LaneEvent.Rows> rows = new ArrayList<>();
+        for (int port = 0; port < buckets.size(); port++) {
+            rows.addAll(graph.addressRows(
+                    new QueryPlan.StageInput(
+                            true, state.getProgram().getScans().get(port).index()),
+                    buckets.get(port)));
+        }
+        Bucket span = buckets.getFirst().bucket();
+        long originNanos = driver.findOrigin(span, outputFrontier);
+        AnnouncedLane lane = getAnnouncedLane(state.getLane());
+        Label label = labeledSpan == null ? lane.label : labeledSpan.bucket().label();
+        log.appendEvent(new LaneEvent.Step(
+                lane.number,
+                span.to(),
+                labeledSpan == null,
+                originNanos,
+                label.equals(lane.label) ? null : label,
+                rows));
+        lane.label = label;
+        outputFrontier = Math.max(outputFrontier, span.to());
+    }
+
+    private AnnouncedLane getAnnouncedLane(Lane lane) {
+        return Objects.requireNonNull(announcedLanes.get(lane));
+    }
+}
