@@ -50,6 +50,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     private final ProducerFeeds producers;
     private final ChainMember member;
+    private final HeadProgram scanProgram;
     private final boolean hasProducers;
     private final List<ScanLanes> trees = new ArrayList<>();
     private boolean hasScanInput;
@@ -70,6 +71,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         producers = new ProducerFeeds(
                 chains.getEndpoint(), query, fragment.stage(), fragment.partition(), state.getCursor(), this);
         member = chains.createMember(query, fragment, stage, this);
+        scanProgram = states.getStableState()
+                .getProgram()
+                .omitStage(new PlanGraph(query.getEntry().plan()));
         hasProducers = !query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan);
     }
 
@@ -156,6 +160,11 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     @Override
+    public long getWarmUpDuration() {
+        return Math.min(scanProgram.getMaxLookback(), LaneSet.HORIZON);
+    }
+
+    @Override
     public long getProducerFrontier() {
         return producers.getStableFrontier();
     }
@@ -225,8 +234,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     @Override
     public @Nullable TreeDriver tryStartTree(boolean hasStableRoot, EventLog log) {
         LaneState stable = states.getStableState();
-        HeadProgram program =
-                stable.getProgram().omitStage(new PlanGraph(query.getEntry().plan()));
+
         long outputFrom =
                 hasStableRoot ? stable.getCursor() : union.getTimeline().getLiveFrom();
         isRootAwaited = hasStableRoot ? stable.isStepStarted() : isRootAwaited;
@@ -234,11 +242,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
             return null;
         }
         LaneOperators root = hasStableRoot
-                ? stable.getOperators().forkScans(program)
+                ? stable.getOperators().forkScans(scanProgram)
                 : LaneOperators.createEmpty(
-                        program,
-                        outputFrom,
-                        Timestamps.subtract(outputFrom, Math.min(program.getMaxLookback(), LaneSet.HORIZON)));
+                        scanProgram, outputFrom, Timestamps.subtract(outputFrom, getWarmUpDuration()));
         trees.removeIf(ScanLanes::hasEnded);
         trees.add(new ScanLanes(context, query, union.getTimeline(), root, outputFrom, hasStableRoot, log, output));
         return trees.getLast();

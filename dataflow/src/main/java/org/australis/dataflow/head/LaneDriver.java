@@ -120,7 +120,9 @@ final class LaneDriver implements StepExecutor.Listener {
             confirmer.advanceClock(now);
             runStateWaiters();
             confirmOutput();
-            union.getInputs().releaseRowsBefore(lanes.findMinCursor());
+            union.getInputs()
+                    .releaseRowsBefore(Timestamps.subtract(
+                            lanes.findMinCursor(), union.getHooks().getWarmUpDuration()));
             if (states.getStableState().getProgram().runsStage()) {
                 policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
             }

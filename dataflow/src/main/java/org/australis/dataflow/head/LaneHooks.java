@@ -14,6 +14,11 @@ interface LaneHooks {
         return true;
     }
 
+    /** Returns for how long before the earliest lane the node keeps the rows, for a lane that another fragment may request. */
+    default long getWarmUpDuration() {
+        return 0;
+    }
+
     /** Returns the time up to which the stable output of all producing stages has arrived. */
     default long getProducerFrontier() {
         return Timestamps.END;
