@@ -265,6 +265,7 @@ public final class IngestService implements LocalPartitions {
         PartitionEntry entry = partition.getMember().getEntry();
         if (entry.members().size() > 1 && partition.getMember().getStore().hasDamagedTail()) {
             LOG.warn("Reopening the copy of {}: a read has found damage in its newest entries", entry.id());
+            epochGuard.renewProcessId();
             entries.put(entry.id(), entry);
             partitions.remove(entry.id());
             partition.close();
@@ -296,8 +297,11 @@ public final class IngestService implements LocalPartitions {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "node " + endpoint.name() + " has not opened " + request.id());
         }
-        return CompletableFuture.completedFuture(
-                Probes.Status.createWithoutCopy(latest, DiskSpace.measure(endpoint.storage()) == DiskSpace.FULL));
+        return CompletableFuture.completedFuture(Probes.Status.createWithoutCopy(
+                latest,
+                epochGuard.getProcessId(),
+                latest != null && epochGuard.hasJoinedInThisProcess(endpoint.name(), latest),
+                DiskSpace.measure(endpoint.storage()) == DiskSpace.FULL));
     }
 
     private <R> CompletableFuture<R> coordinate(

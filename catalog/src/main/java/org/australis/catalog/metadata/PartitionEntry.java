@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
@@ -15,6 +17,8 @@ import org.australis.catalog.CatalogSnapshot;
  * @param predecessors earlier sets, oldest first. Their members keep their copies until this set has all retained rows.
  * @param standbys while the set has no member in the home region, the last ones there. They keep their copies and serve
  *     tentative scans in that region, which may be cut off before the set has returned. They never count in a commit.
+ * @param joinedProcessIds for each holder that has joined since the oldest predecessor, the process that answered before it did.
+ *     No earlier process of that node has acknowledged an entry in one of these sets.
  */
 public record PartitionEntry(
         PartitionId id,
@@ -23,7 +27,10 @@ public record PartitionEntry(
         List<ReplicaSet> predecessors,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> standbys) {
+        List<String> standbys,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Long> joinedProcessIds) {
     public static final CatalogKind<PartitionEntry> KIND = new CatalogKind<>("partition", PartitionEntry.class);
 
     /** The members of one epoch. */
@@ -34,15 +41,24 @@ public record PartitionEntry(
     }
 
     public PartitionEntry(PartitionId id, long epoch, List<String> members, List<ReplicaSet> predecessors) {
-        this(id, epoch, members, predecessors, List.of());
+        this(id, epoch, members, predecessors, List.of(), Map.of());
     }
 
     public PartitionEntry createSuccessor(List<String> nextMembers) {
-        return new PartitionEntry(id, epoch + 1, nextMembers, listReplicaSets());
+        return createSuccessor(nextMembers, Map.of());
+    }
+
+    /** {@code processIds} has the process ids of the nodes that have just answered a probe. */
+    public PartitionEntry createSuccessor(List<String> nextMembers, Map<String, Long> processIds) {
+        Map<String, Long> joinedIds = new TreeMap<>(processIds);
+        joinedIds.keySet().retainAll(nextMembers);
+        listHolders().forEach(joinedIds::remove);
+        joinedIds.putAll(joinedProcessIds);
+        return new PartitionEntry(id, epoch + 1, nextMembers, listReplicaSets(), List.of(), joinedIds);
     }
 
     public PartitionEntry withStandbys(List<String> nodes) {
-        return new PartitionEntry(id, epoch, members, predecessors, nodes);
+        return new PartitionEntry(id, epoch, members, predecessors, nodes, joinedProcessIds);
     }
 
     /** Returns the standbys that are neither draining nor removed. */

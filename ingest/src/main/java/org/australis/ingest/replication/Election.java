@@ -142,7 +142,7 @@ final class Election {
 
     private void startTerm(Term term, Map<String, Probes.Status> statuses) {
         if (TakeoverRule.hasCurrentWitnesses(
-                replica.getEntry(), replica.store.getLogged().getLastPosition(), statuses)) {
+                replica.getEntry(), replica.store.getLogged().getOutline(), statuses)) {
             replica.markCurrent();
         } else {
             replica.markUnverified();

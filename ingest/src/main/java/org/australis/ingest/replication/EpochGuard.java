@@ -1,6 +1,7 @@
 package org.australis.ingest.replication;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.australis.catalog.BootMemorySection;
 import org.australis.catalog.Catalog;
@@ -32,9 +33,12 @@ public final class EpochGuard {
 
     private final Map<String, Long> epochsOfThisProcess = new TreeMap<>();
 
+    private long processId;
+
     public EpochGuard(Environment environment, Catalog catalog) {
         this.environment = environment;
         this.catalog = catalog;
+        renewProcessId();
         bootMemory = new BootMemorySection(environment.bootMemory(), "epochs");
         byte[] stored = bootMemory.read();
         KnownEpochs known = stored == null ? null : Json.decode(stored, KnownEpochs.class);
@@ -52,6 +56,21 @@ public final class EpochGuard {
                 _ -> environment
                         .scheduler()
                         .schedule(environment.timeouts().heartbeatIntervalNanos(), this::fetchEpochs));
+    }
+
+    /** Returns the random id of this process for {@link PartitionEntry#joinedProcessIds}. */
+    public long getProcessId() {
+        return processId;
+    }
+
+    /** Call it when this process may have lost acknowledged entries. */
+    public void renewProcessId() {
+        processId = environment.random().nextLong();
+    }
+
+    /** Returns whether only this process of the node can have acknowledged entries in the sets of {@code entry}. */
+    public boolean hasJoinedInThisProcess(String node, PartitionEntry entry) {
+        return Objects.equals(entry.joinedProcessIds().get(node), processId);
     }
 
     /** Returns whether no process of this node can have known a later epoch than that of {@code entry}. */

@@ -31,6 +31,7 @@ public final class Probes {
     /**
      * A response.
      *
+     * @param processId see {@link EpochGuard#getProcessId}
      * @param trusted whether the node's log is known to hold every entry for which it has counted
      * @param overriddenEpoch an operator has declared that the log holds every entry committed up to this epoch, or 0
      * @param eligible false while the node may have forgotten a later epoch
@@ -42,6 +43,7 @@ public final class Probes {
      */
     public record Status(
             @Nullable PartitionEntry entry,
+            long processId,
             LogPosition lastPosition,
             Term promisedTerm,
             boolean trusted,
@@ -53,14 +55,28 @@ public final class Probes {
             boolean hasDemand,
             boolean diskFull,
             boolean diskStalled) {
-        public static Status createWithoutCopy(@Nullable PartitionEntry entry, boolean diskFull) {
+        public static Status createWithoutCopy(
+                @Nullable PartitionEntry entry, long processId, boolean current, boolean diskFull) {
             return new Status(
-                    entry, LogPosition.NONE, Term.NONE, false, 0, false, false, false, false, false, diskFull, false);
+                    entry,
+                    processId,
+                    LogPosition.NONE,
+                    Term.NONE,
+                    false,
+                    0,
+                    false,
+                    false,
+                    current,
+                    false,
+                    false,
+                    diskFull,
+                    false);
         }
 
         public Status withDiskStalled(boolean stalled) {
             return new Status(
                     entry,
+                    processId,
                     lastPosition,
                     promisedTerm,
                     trusted,

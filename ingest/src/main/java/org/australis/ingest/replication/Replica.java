@@ -132,6 +132,9 @@ final class Replica {
         setRestoreState(new RestoreState(markers, getRestoreState().restored() || (isNewRestore && last.index() > 0)));
         if (getRestoreState().restored()) {
             copyState = CopyState.RESTORED;
+        } else if (last.index() == 0 && epochGuard.hasJoinedInThisProcess(endpoint.name(), getEntry())) {
+            copyState = CopyState.CURRENT;
+            recordAcknowledgement(0);
         } else {
             copyState = acknowledged == null || isNewRestore ? CopyState.UNVERIFIED : CopyState.CURRENT;
         }
@@ -328,6 +331,7 @@ final class Replica {
     Probes.Status createStatus(boolean hasPrimary) {
         return new Probes.Status(
                 getEntry(),
+                epochGuard.getProcessId(),
                 store.getLogged().getLastPosition(),
                 getPromisedTerm(),
                 trusted,

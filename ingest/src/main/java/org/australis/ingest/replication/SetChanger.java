@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -114,7 +115,7 @@ final class SetChanger {
         nodes.removeAll(excludedNodes);
         runExclusively(replica.probeCandidates(nodes), statuses -> {
             if (entry.equals(replica.getEntry())) {
-                submitChange(planner, listAvailableNodes(nodes, statuses), statuses.keySet());
+                submitChange(planner, listAvailableNodes(nodes, statuses), statuses);
             }
         });
     }
@@ -138,7 +139,7 @@ final class SetChanger {
         closed = true;
     }
 
-    private void submitChange(ReplicaSetPlanner planner, List<String> available, Set<String> answeringNodes) {
+    private void submitChange(ReplicaSetPlanner planner, List<String> available, Map<String, Probes.Status> statuses) {
         PartitionEntry entry = replica.getEntry();
         long now = replica.endpoint.monotonicNanos();
         List<String> members = planner.selectMembers(entry.id().region(), available);
@@ -150,7 +151,10 @@ final class SetChanger {
         } else if (!entry.members().containsAll(members) || !available.containsAll(entry.members())) {
             if (!wasIsolated && !recoveryDelay.isDelayed(now)) {
                 LOG.info("Proposing members {} instead of {} for {}", members, entry.members(), entry.id());
-                submitEntry(entry.createSuccessor(members).withStandbys(selectStandbys(members, answeringNodes)));
+                Map<String, Long> processIds = new TreeMap<>();
+                statuses.forEach((node, status) -> processIds.put(node, status.processId()));
+                submitEntry(entry.createSuccessor(members, processIds)
+                        .withStandbys(selectStandbys(members, statuses.keySet())));
             }
         }
     }

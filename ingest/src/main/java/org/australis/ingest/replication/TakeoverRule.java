@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 
 /**
@@ -40,14 +41,27 @@ final class TakeoverRule {
     }
 
     /**
-     * Returns whether a log that ends at {@code position} is complete without the assumption that one member of each set has
+     * Returns whether {@code log} is complete without the assumption that one member of each set has
      * kept its disk: for each set since its last term, one such member has proved it.
      */
-    static boolean hasCurrentWitnesses(
-            PartitionEntry entry, LogPosition position, Map<String, Probes.Status> statuses) {
+    static boolean hasCurrentWitnesses(PartitionEntry entry, LogOutline log, Map<String, Probes.Status> statuses) {
+        long verifiedEpoch = findVerifiedEpoch(log);
         return entry.listReplicaSets().stream()
-                .filter(set -> set.epoch() >= position.term().epoch())
-                .allMatch(set -> listWitnesses(set, position, statuses).stream().anyMatch(Probes.Status::current));
+                .filter(set -> set.epoch() >= verifiedEpoch)
+                .allMatch(set -> listWitnesses(set, log.getLastPosition(), statuses).stream()
+                        .anyMatch(Probes.Status::current));
+    }
+
+    /** Returns the epoch of the last term with two entries. A primary without witnesses logs the restore time as its second. */
+    private static long findVerifiedEpoch(LogOutline log) {
+        long lastIndex = log.lastIndex();
+        for (LogPosition start : log.termStarts().reversed()) {
+            if (start.index() < lastIndex) {
+                return start.term().epoch();
+            }
+            lastIndex = start.index() - 1;
+        }
+        return 0;
     }
 
     /** Returns the members of {@code set} whose logs are no more complete than one that ends at {@code position}. */
