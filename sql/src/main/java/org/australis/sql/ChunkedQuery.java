@@ -35,10 +35,24 @@ public final class ChunkedQuery {
      * @param rowsByTable all input from the previous boundary up to this one
      */
     public void runToBoundary(Map<String, Batch> rowsByTable, long boundary, Consumer<Batch> output) {
+        runUnordered(rowsByTable, boundary, rows -> output.accept(RowOrder.sort(rows)));
+    }
+
+    /** Like {@link #runToBoundary}, with the rows of each batch in any order. The batches follow each other in result time. */
+    public void runUnordered(Map<String, Batch> rowsByTable, long boundary, Consumer<Batch> output) {
         root.addTableRows(rowsByTable);
         while (root.frontier < boundary) {
-            output.accept(RowOrder.sort(query.selectOutput(root.runChunk(boundary))));
+            output.accept(query.selectOutput(root.runChunk(boundary)));
         }
+    }
+
+    /** See {@link Pipeline#cancel}. */
+    public void cancel() {
+        query.streamPipelines().forEach(Pipeline::cancel);
+    }
+
+    public long estimateStateBytes() {
+        return query.streamPipelines().mapToLong(Pipeline::estimateStateBytes).sum();
     }
 
     /** Returns how many expression evaluations failed and yielded NULL. */

@@ -83,9 +83,11 @@ public final class LocalQuery {
 
     /** Returns how many expression evaluations failed and yielded NULL. */
     public long getErrorCount() {
-        return Stream.concat(scans.stream(), partitionsByStage.stream().flatMap(List::stream))
-                .mapToLong(Pipeline::getErrorCount)
-                .sum();
+        return streamPipelines().mapToLong(Pipeline::getErrorCount).sum();
+    }
+
+    Stream<Pipeline> streamPipelines() {
+        return Stream.concat(scans.stream(), partitionsByStage.stream().flatMap(List::stream));
     }
 
     private Batch advanceStage(int stageIndex, long boundary) {

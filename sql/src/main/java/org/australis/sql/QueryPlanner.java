@@ -109,7 +109,7 @@ public final class QueryPlanner {
     }
 
     /** As in Flink, a repeated name gets a number: ts, ts0, ts1. */
-    private static Schema makeNamesUnique(Schema schema) {
+    public static Schema makeNamesUnique(Schema schema) {
         Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         List<Field> fields = new ArrayList<>();
         for (Field field : schema.fields()) {

@@ -64,6 +64,10 @@ final class DuckDbOracle implements AutoCloseable {
 
     /** Returns the sorted rows in the form of {@link #formatRows}. */
     List<String> evaluateQuery(String select) throws SQLException {
+        return evaluateInOrder(select).stream().sorted().toList();
+    }
+
+    List<String> evaluateInOrder(String select) throws SQLException {
         String withVersions =
                 SNAPSHOT.matcher(select).replaceAll("c_versions AS $2 $3 $2.ts <= $1 AND $1 < $2.valid_to AND");
         List<String> rows = new ArrayList<>();
@@ -85,16 +89,20 @@ final class DuckDbOracle implements AutoCloseable {
                 rows.add(values.toString());
             }
         }
-        Collections.sort(rows);
+
         return rows;
     }
 
     /** Like {@link #evaluateQuery}. It is slower, but DuckDB's optimizer changes the result of some joins on inequalities. */
     List<String> evaluateWithoutOptimizer(String select) throws SQLException {
+        return evaluateInOrderWithoutOptimizer(select).stream().sorted().toList();
+    }
+
+    List<String> evaluateInOrderWithoutOptimizer(String select) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute("PRAGMA disable_optimizer");
             try {
-                return evaluateQuery(select);
+                return evaluateInOrder(select);
             } finally {
                 statement.execute("PRAGMA enable_optimizer");
             }
@@ -103,13 +111,16 @@ final class DuckDbOracle implements AutoCloseable {
 
     /** Returns sorted lines in which equal numbers of different types look the same. */
     static List<String> formatRows(Schema schema, Batch batch) {
+        return formatInOrder(schema, batch).stream().sorted().toList();
+    }
+
+    static List<String> formatInOrder(Schema schema, Batch batch) {
         return IntStream.range(0, batch.rowCount())
                 .mapToObj(row -> IntStream.range(0, schema.size())
                         .mapToObj(column ->
                                 formatValue(Values.readObject(batch.getColumn(column), row, schema.getType(column))))
                         .toList()
                         .toString())
-                .sorted()
                 .toList();
     }
 

@@ -26,7 +26,7 @@ class QueryErrorTest {
             SELECT k FROM a WHERE^ ==> syntax error at the end of the text
             SELECT k, dec, time, value x ^y FROM a ==> syntax error at 'y'
             SELECT k FROM a WHERE tag = ^'open ==> no closing '
-            SELECT k^::INT FROM a ==> use CAST
+            SELECT k::^MONEY FROM a ==> use BOOLEAN, INT
             SELECT k FROM ^missing ==> table or view 'missing' does not exist
             SELECT k, ^snr FROM a ==> column 'snr' does not exist; the columns are ts, beam, site, k, x, tag
             SELECT ^z.k FROM a ==> alias 'z' is not in the FROM clause

@@ -22,7 +22,11 @@ final class QueryGrammar {
     record Query(String select, String oracleSelect) {}
 
     QueryGrammar() throws IOException {
-        try (InputStream input = QueryGrammar.class.getResourceAsStream("random-queries.grammar")) {
+        addRules("random-queries.grammar");
+    }
+
+    void addRules(String resourceName) throws IOException {
+        try (InputStream input = QueryGrammar.class.getResourceAsStream(resourceName)) {
             String text = new String(input.readAllBytes(), StandardCharsets.UTF_8).replaceAll("\n {4,}", " ");
             List<String> alternatives = new ArrayList<>();
             for (String line : text.lines().toList()) {

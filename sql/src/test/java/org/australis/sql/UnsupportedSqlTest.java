@@ -59,7 +59,7 @@ class UnsupportedSqlTest {
             SELECT ^tag SIMILAR TO 'a%' FROM a ==> use REGEXP_LIKE
             SELECT ^tag ILIKE 'a%' FROM a ==> use LOWER(x) LIKE
             SELECT k FROM a WHERE ^(k, site) IN ((1, 2)) ==> one column for each value
-            SELECT k^::INT FROM a ==> use CAST
+            SELECT k::^MONEY FROM a ==> use BOOLEAN, INT
             SELECT ^NOW() FROM a ==> use the time column
             SELECT ^TIME '12:00:00' FROM a ==> use a number, text, TIMESTAMP or INTERVAL
             SELECT ts + INTERVAL ^'1' MONTH FROM a ==> use a unit of fixed length

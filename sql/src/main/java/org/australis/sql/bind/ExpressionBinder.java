@@ -120,7 +120,15 @@ public final class ExpressionBinder {
         if (node instanceof SqlCharStringLiteral text) {
             tree.getTermBudget().addText(text.getValueAs(String.class), position);
         }
-        Expression expression = switch (node) {
+        boolean isColumn = node instanceof SqlIdentifier name && name.isSimple() && scope.hasName(name.getSimple());
+        Expression constant = isColumn ? null : tree.getExtension().tryBind(node, this::bindExpression);
+        Expression expression = constant != null ? constant : bindNode(node, position);
+        depth--;
+        return expression;
+    }
+
+    private Expression bindNode(SqlNode node, Position position) {
+        return switch (node) {
             case SqlIdentifier identifier -> resolveColumn(identifier).value();
             case SqlLiteral literal -> position.locateErrors(() -> LiteralBinder.bindLiteral(literal));
             case SqlIntervalQualifier unit ->
@@ -132,8 +140,6 @@ public final class ExpressionBinder {
                 throw position.createError(
                         "this kind of expression is not supported; use a column, a literal or a function call");
         };
-        depth--;
-        return expression;
     }
 
     Expression bindCondition(SqlNode node) {
@@ -225,6 +231,7 @@ public final class ExpressionBinder {
         refuseAmbiguousPrecedence(call);
         return switch (call.getKind()) {
             case CAST, SAFE_CAST -> bindCast(call, position);
+            case ITEM -> bindPostfixCast(call, position);
             case AND, OR -> bindFunction(name, flattenChain(call, call.getKind()), position);
             case CASE -> bindFunction("CASE", listCaseOperands((SqlCase) call), position);
             case LITERAL_CHAIN -> throw position.createError("two strings are adjacent; add a comma or ||");
@@ -285,6 +292,17 @@ public final class ExpressionBinder {
         if (cast.getKind() == SqlKind.SAFE_CAST && Literals.findText(value) != null) {
             return new Expression.Call(ScalarFunction.CAST, List.of(value), type);
         }
+        return position.locateErrors(() -> Types.castValue(value, type));
+    }
+
+    private Expression bindPostfixCast(SqlCall call, Position position) {
+        if (!(call.operand(1) instanceof SqlIdentifier subscript)
+                || !subscript.names.getFirst().startsWith(SyntaxTree.CAST_PREFIX)) {
+            return bindFunction(getFunctionName(call), call.getOperandList(), position);
+        }
+        DataType type = TypeParser.parseExactType(
+                new TokenCursor(SqlText.of(subscript.names.getFirst().substring(SyntaxTree.CAST_PREFIX.length()))));
+        Expression value = bindExpression(call.operand(0));
         return position.locateErrors(() -> Types.castValue(value, type));
     }
 

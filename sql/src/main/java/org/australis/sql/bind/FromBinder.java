@@ -36,6 +36,9 @@ final class FromBinder {
 
     FromItem bindFromClause(SqlSelect select) {
         SqlNode from = select.getFrom();
+        if (from == null && queries.resolver().isOneShot()) {
+            return new FromItem(new Relation.SingleRow(), new Scope(List.of(), null));
+        }
         if (from == null) {
             throw tree.createError(
                     select,
@@ -74,7 +77,10 @@ final class FromBinder {
         Relation relation = values.equals(item.scope().listColumns())
                 ? item.relation()
                 : new Relation.Calc(item.relation(), new Selection(List.of(), values));
-        return new FromItem(relation, queries.createAliasScope(schema, alias));
+        return new FromItem(
+                relation,
+                queries.createAliasScope(schema, alias)
+                        .hideEntries(index -> entries.get(index).isHidden()));
     }
 
     private FromItem bindSnapshot(SqlSnapshot snapshot) {

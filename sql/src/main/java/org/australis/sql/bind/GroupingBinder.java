@@ -30,6 +30,7 @@ final class GroupingBinder {
     private final SqlSelect select;
     private final Scope scope;
     private final int inputColumnCount;
+    private final boolean allowsGlobalAggregate;
     private final List<Expression> keys = new ArrayList<>();
     private final List<Aggregation> aggregations = new ArrayList<>();
 
@@ -38,7 +39,8 @@ final class GroupingBinder {
 
     private List<List<Integer>> groupingSets = List.of(List.of());
 
-    GroupingBinder(SyntaxTree tree, SqlSelect select, FromItem from) {
+    GroupingBinder(SyntaxTree tree, SqlSelect select, FromItem from, boolean allowsGlobalAggregate) {
+        this.allowsGlobalAggregate = allowsGlobalAggregate;
         this.tree = tree;
         this.select = select;
         scope = from.scope();
@@ -55,7 +57,7 @@ final class GroupingBinder {
         }
         Aggregation aggregation =
                 AggregateCallBinder.bindAggregation(tree, call, new ExpressionBinder(tree, scope), List.of());
-        if (select.getGroup() == null) {
+        if (select.getGroup() == null && !allowsGlobalAggregate) {
             throw tree.createError(
                     call,
                     "an aggregate without GROUP BY covers the whole stream and has no final result; use TUMBLE, HOP or"
@@ -77,7 +79,7 @@ final class GroupingBinder {
     /** Applies GROUP BY and HAVING. Every other clause must have been bound. */
     Relation applyGrouping(Relation input, ExpressionBinder havingBinder) {
         SqlNode having = select.getHaving();
-        if (select.getGroup() == null) {
+        if (!isGrouped()) {
             if (having != null) {
                 throw tree.createError(having, "HAVING needs GROUP BY; use WHERE to filter rows");
             }
@@ -91,7 +93,7 @@ final class GroupingBinder {
             }
             conjuncts = List.of(rewriteExpression(condition, tree.getPosition(having)));
         }
-        Position position = tree.getPosition(select.getGroup());
+        Position position = tree.getPosition(select.getGroup() == null ? select : select.getGroup());
         List<Relation> branches = new ArrayList<>();
         for (List<Integer> set : groupingSets) {
             Relation aggregate =
@@ -106,7 +108,7 @@ final class GroupingBinder {
 
     /** Rewrites an expression over the keys and aggregates. Placeholders of window functions are kept. */
     Expression rewriteExpression(Expression expression, Position position) {
-        if (select.getGroup() == null || expression instanceof Expression.Literal) {
+        if (!isGrouped() || expression instanceof Expression.Literal) {
             return expression;
         }
         int keyIndex = keys.indexOf(expression);
@@ -135,6 +137,11 @@ final class GroupingBinder {
                     "column '" + scope.getColumnName(index) + "' must be in GROUP BY or in an aggregate");
         }
         return index < 0 ? expression : new ColumnReference(index - inputColumnCount + keys.size(), expression.type());
+    }
+
+    private boolean isGrouped() {
+        return select.getGroup() != null
+                || (allowsGlobalAggregate && (!aggregations.isEmpty() || select.getHaving() != null));
     }
 
     private Expression bindGroupingCall(SqlCall call) {

@@ -213,7 +213,7 @@ final class JoinBinder {
                 item.scope().entries(),
                 entry -> common.findEntry("", entry.name()) == null
                         ? entry
-                        : new Scope.Entry(entry.qualifier(), entry.name(), entry.value(), true));
+                        : new Scope.Entry(entry.qualifier(), entry.name(), entry.value(), true, entry.isHidden()));
         return new FromItem(
                 new Relation.Calc(item.relation(), new Selection(List.of(), Lists.concatenate(columns, values))),
                 new Scope(Lists.concatenate(common.entries(), others), null));

@@ -2,9 +2,7 @@ package org.australis.sql.bind;
 
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -120,44 +118,21 @@ final class LateralBinder {
         if (orderBy.offset != null) {
             throw tree.createError(orderBy.offset, "OFFSET is not supported; exclude the unneeded rows in WHERE");
         }
-        List<PairLimit.Term> order = Lists.map(orderBy.orderList, term -> bindTerm(term, subquery));
+        List<PairLimit.Term> order = Lists.map(
+                new SortBinder(tree, orderBy)
+                        .bindTerms(subquery.items(), subquery.scope(), scope -> new ExpressionBinder(tree, scope)),
+                term -> new PairLimit.Term(term.value(), term.descending(), term.nullsFirst()));
         if (orderBy.fetch == null) {
             return null;
         }
         BigDecimal count =
                 Literals.findExactNumber(new ExpressionBinder(tree, subquery.scope()).bindExpression(orderBy.fetch));
-        if (count == null || !isIndex(count, PairLimit.MAX_COUNT)) {
+        if (count == null || !SortBinder.isIndex(count, PairLimit.MAX_COUNT)) {
             throw tree.createError(
                     orderBy.fetch,
                     "LIMIT must be an integer from 1 to " + PairLimit.MAX_COUNT + "; remove it to get every match");
         }
         return new PairLimit(order, count.intValue());
-    }
-
-    /** A term that is a plain name or a number refers to a select item first. Within an expression, columns come first. */
-    private PairLimit.Term bindTerm(SqlNode term, WhereBinder.Subquery subquery) {
-        SqlNode operand = term;
-        while (operand.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
-            operand = ((SqlCall) operand).operand(0);
-        }
-        List<SelectItem> items = subquery.items();
-        Scope aliases =
-                new Scope(Lists.map(items, item -> new Scope.Entry("", item.name(), item.value(), false)), null);
-        Scope scope = operand instanceof SqlIdentifier
-                ? aliases.withOuter(subquery.scope())
-                : subquery.scope().withOuter(left.scope().withOuter(aliases));
-        Relation.Ordering ordering = new ExpressionBinder(tree, scope).bindOrdering(term);
-        BigDecimal number = operand.getKind() == SqlKind.LITERAL ? Literals.findExactNumber(ordering.value()) : null;
-        if (number != null && !isIndex(number, items.size())) {
-            throw tree.createError(
-                    operand, "ORDER BY " + number + " is not the index of a select item; use 1 to " + items.size());
-        }
-        return new PairLimit.Term(
-                number == null
-                        ? ordering.value()
-                        : items.get(number.intValue() - 1).value(),
-                ordering.descending(),
-                ordering.nullsFirst());
     }
 
     /** Makes a select item NULL for an unmatched row, in which the constant column {@code markerIndex} is NULL. */
@@ -166,10 +141,6 @@ final class LateralBinder {
                 ? new Expression.ColumnReference(column.index(), column.type().withNullable(true))
                 : Expressions.createNullUnlessPresent(
                         value, new Expression.ColumnReference(markerIndex, DataType.BOOLEAN.withNullable(true)));
-    }
-
-    private static boolean isIndex(BigDecimal number, int maximum) {
-        return number.scale() <= 0 && number.signum() > 0 && number.compareTo(BigDecimal.valueOf(maximum)) <= 0;
     }
 
     private static SqlNode removeAlias(SqlNode item) {

@@ -5,15 +5,20 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
+import org.australis.sql.catalog.RecordTable;
 import org.australis.sql.catalog.SqlCatalog;
+import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.TermBudget;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the table and view names of one query. It expands views, and limits the size of the expansion. */
 public final class NameResolver {
@@ -26,8 +31,47 @@ public final class NameResolver {
     private final TermBudget termBudget = new TermBudget();
     private int operatorCount;
 
+    private final @Nullable OneShotContext oneShotContext;
+    private final Map<Position, Integer> readCounts = new HashMap<>();
+
     public NameResolver(SqlCatalog catalog) {
+        this(catalog, null);
+    }
+
+    /** {@code oneShotContext} is null for a continuous query. */
+    public NameResolver(SqlCatalog catalog, @Nullable OneShotContext oneShotContext) {
         this.catalog = catalog;
+        this.oneShotContext = oneShotContext;
+    }
+
+    /** Returns the positions of the views and WITH items that a one-shot SELECT has read more than once. */
+    public Set<Position> listRepeatedDefinitions() {
+        return readCounts.entrySet().stream()
+                .filter(entry -> entry.getValue() > 1)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    boolean isOneShot() {
+        return oneShotContext != null;
+    }
+
+    @Nullable
+    OneShotContext getOneShotContext() {
+        return oneShotContext;
+    }
+
+    /** Records one read of a view or WITH item, and returns what that read computes. */
+    BoundQuery recordRead(BoundQuery query, Position definition) {
+        if (oneShotContext == null) {
+            return query;
+        }
+        readCounts.merge(definition, 1, Integer::sum);
+        return oneShotContext.unprunedDefinitions().contains(definition)
+                ? new BoundQuery(
+                        Relation.Unpruned.wrapInput(query.relation(), Expressions.referenceColumns(query.schema())),
+                        query.schema())
+                : query;
     }
 
     public BoundQuery bindQuery(SqlText select) {
@@ -39,23 +83,30 @@ public final class NameResolver {
         return List.copyOf(dependencies);
     }
 
-    BoundQuery resolveName(String name, Position position) {
-        dependencies.add(name);
+    BoundQuery resolveName(String qualifiedName, Position position) {
+        String name = qualifiedName.replaceFirst("^public\\.", "");
         TableDefinition table = catalog.findTable(name);
+        String text = table == null ? catalog.findViewText(name) : null;
+        if (table == null && text == null && isOneShot()) {
+            RecordTable record = catalog.findRecord(Objects.requireNonNullElse(RecordTable.findQueryName(name), name));
+            table = record == null ? null : record.definition();
+        }
+        dependencies.add(table == null ? name : table.name());
         if (table != null) {
             return new BoundQuery(new Relation.Table(table), table.schema());
         }
-        String text = catalog.findViewText(name);
         if (text == null) {
-            throw position.createError("table or view '" + name + "' does not exist");
+            throw position.createError(
+                    (isOneShot() ? "table, view or query '" : "table or view '") + name + "' does not exist");
         }
         if (!expandingViews.add(name)) {
             throw position.createError("view '" + name + "' refers to itself");
         }
-        BoundQuery view = bindTree(viewTrees.computeIfAbsent(
-                name, _ -> SyntaxTree.parseQuery(new SqlText(text, new Position("view " + name, 1, 1)), termBudget)));
+        Position start = new Position("view " + name, 1, 1);
+        BoundQuery view = bindTree(
+                viewTrees.computeIfAbsent(name, _ -> SyntaxTree.parseQuery(new SqlText(text, start), termBudget)));
         expandingViews.remove(name);
-        return view;
+        return recordRead(view, start);
     }
 
     /** Counts a query block, a FROM item or a window function against the limit. */

@@ -16,15 +16,8 @@ import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
-import org.australis.engine.plan.Expression;
-import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
-import org.australis.sql.logical.Literals;
-import org.australis.sql.logical.Relation;
-import org.australis.sql.logical.Selection;
-import org.australis.sql.logical.Types;
 import org.australis.sql.parse.SyntaxTree;
-import org.australis.sql.syntax.Position;
 
 /**
  * Binds the queries of one text: SELECT, UNION ALL and WITH.
@@ -32,11 +25,37 @@ import org.australis.sql.syntax.Position;
  * @param commonTables the WITH items in scope. Each use binds its item again, so that it counts against the size limit.
  */
 record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<BoundQuery>> commonTables) {
+    /** Returns the tree. In a one-shot SELECT, its expressions can have subqueries over {@code commonTables}. */
+    @Override
+    public SyntaxTree tree() {
+        OneShotContext context = resolver.getOneShotContext();
+        return context == null ? tree : tree.withExtension(new ConstantBinder(this, context));
+    }
+
+    /** Binds a subquery that must have one column. */
+    BoundQuery bindColumnQuery(SqlNode node) {
+        BoundQuery query = bindQuery(node);
+        if (query.schema().size() != 1) {
+            throw tree.createError(
+                    node,
+                    "the subquery must have one column, but has "
+                            + query.schema().size());
+        }
+        return query;
+    }
+
     BoundQuery bindQuery(SqlNode node) {
         resolver.countOperator(tree.getPosition(node));
         return switch (node) {
-            case SqlSelect select -> new SelectBinder(this, select).bindSelect();
-            case SqlWith with -> bindWith(with);
+            case SqlSelect select -> new SelectBinder(this, select).bindSelect(null);
+            case SqlWith with -> declareItems(with).bindQuery(with.body);
+            case SqlOrderBy orderBy when resolver.isOneShot() -> bindOrderedQuery(orderBy.query, orderBy);
+            case SqlCall call
+            when resolver.isOneShot() && call.isA(SqlKind.SET_QUERY) ->
+                new SetOperationBinder(this).bindOperation(call);
+            case SqlCall call
+            when resolver.isOneShot() && call.getKind() == SqlKind.VALUES ->
+                new SetOperationBinder(this).bindValues(call);
             case SqlOrderBy orderBy ->
                 throw tree.createError(
                         orderBy.orderList.isEmpty() ? orderBy : orderBy.orderList.getFirst(),
@@ -46,7 +65,7 @@ record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<
             case SqlCall call
             when call.getKind() == SqlKind.UNION
                     && call.getOperator() instanceof SqlSetOperator union
-                    && union.isAll() -> bindUnion(call);
+                    && union.isAll() -> new SetOperationBinder(this).bindOperation(call);
             case SqlCall call
             when call.isA(SqlKind.SET_QUERY) ->
                 throw tree.createError(
@@ -99,7 +118,17 @@ record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<
         };
     }
 
-    private BoundQuery bindWith(SqlWith with) {
+    private BoundQuery bindOrderedQuery(SqlNode node, SqlOrderBy orderBy) {
+        if (node instanceof SqlWith with) {
+            return declareItems(with).bindOrderedQuery(with.body, orderBy);
+        }
+        SortBinder sort = new SortBinder(tree(), orderBy);
+        return node instanceof SqlSelect select
+                ? new SelectBinder(this, select).bindSelect(sort)
+                : sort.sortResult(bindQuery(node));
+    }
+
+    private QueryBinder declareItems(SqlWith with) {
         QueryBinder binder = this;
         for (SqlNode node : with.withList) {
             SqlWithItem item = (SqlWithItem) node;
@@ -113,45 +142,13 @@ record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<
             tables.put(item.name.getSimple().toLowerCase(Locale.ROOT), () -> {
                 BoundQuery query = itemBinder.bindQuery(item.query);
                 List<SqlNode> names = item.columnList == null ? List.of() : item.columnList;
-                return new BoundQuery(query.relation(), renameColumns(query.schema(), names));
+                return resolver.recordRead(
+                        new BoundQuery(query.relation(), renameColumns(query.schema(), names)),
+                        tree.getPosition(item.name));
             });
             resolver.countOperator(tree.getPosition(item.name));
             binder = new QueryBinder(resolver, tree, tables);
         }
-        return binder.bindQuery(with.body);
-    }
-
-    private BoundQuery bindUnion(SqlCall union) {
-        List<BoundQuery> inputs = Lists.map(union.getOperandList(), this::bindQuery);
-        Schema first = inputs.getFirst().schema();
-        Position position = tree.getPosition(union.operand(1));
-        if (first.size() != inputs.getLast().schema().size()) {
-            throw position.createError("the inputs of UNION ALL have " + first.size() + " and "
-                    + inputs.getLast().schema().size() + " columns");
-        }
-        List<List<Expression>> columnsByInput = Lists.map(inputs, QueryBinder::listUnionColumns);
-        Schema schema = new Schema(Lists.map(Lists.createRange(0, first.size()), column -> {
-            List<Expression> values = Lists.map(columnsByInput, columns -> columns.get(column));
-            return new Field(first.getField(column).name(), position.locateErrors(() -> Types.findCommonType(values)));
-        }));
-        List<Relation> relations = Lists.map(Lists.createRange(0, inputs.size()), input -> {
-            List<Expression> projections = position.locateErrors(() -> Lists.map(
-                    Lists.createRange(0, schema.size()),
-                    column -> Types.castValue(columnsByInput.get(input).get(column), schema.getType(column))));
-            return new Relation.Calc(inputs.get(input).relation(), new Selection(List.of(), projections));
-        });
-        return new BoundQuery(new Relation.Union(relations), schema);
-    }
-
-    /** Returns references to the columns, except that a NULL stays a literal and so adapts to the other input. */
-    private static List<Expression> listUnionColumns(BoundQuery input) {
-        List<Expression> columns = Expressions.referenceColumns(input.schema());
-        if (!(input.relation() instanceof Relation.Calc calc)) {
-            return columns;
-        }
-        List<Expression> projections = calc.selection().projections();
-        return Lists.map(
-                Lists.createRange(0, columns.size()),
-                index -> Literals.isNull(projections.get(index)) ? projections.get(index) : columns.get(index));
+        return binder;
     }
 }

@@ -2,6 +2,7 @@ package org.australis.sql.bind;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
@@ -23,10 +24,15 @@ record Scope(List<Entry> entries, @Nullable Scope outer) {
      *
      * @param qualifier the table's name or alias, or empty
      * @param needsQualifier whether only a qualified name finds it, as for the second copy of a USING column
+     * @param isHidden whether {@code *} omits it
      */
-    record Entry(String qualifier, String name, Expression value, boolean needsQualifier) {
+    record Entry(String qualifier, String name, Expression value, boolean needsQualifier, boolean isHidden) {
+        Entry(String qualifier, String name, Expression value, boolean needsQualifier) {
+            this(qualifier, name, value, needsQualifier, false);
+        }
+
         Entry withValue(Expression newValue) {
-            return new Entry(qualifier, name, newValue, needsQualifier);
+            return new Entry(qualifier, name, newValue, needsQualifier, isHidden);
         }
 
         /** An empty {@code requestedQualifier} is an unqualified name. */
@@ -44,6 +50,21 @@ record Scope(List<Entry> entries, @Nullable Scope outer) {
                 null);
     }
 
+    /** Hides the entries whose index satisfies {@code isHidden}. */
+    Scope hideEntries(IntPredicate isHidden) {
+        return new Scope(
+                Lists.map(Lists.createRange(0, entries.size()), index -> {
+                    Entry entry = entries.get(index);
+                    return new Entry(
+                            entry.qualifier(),
+                            entry.name(),
+                            entry.value(),
+                            entry.needsQualifier(),
+                            isHidden.test(index));
+                }),
+                outer);
+    }
+
     Scope withOuter(Scope newOuter) {
         return new Scope(entries, newOuter);
     }
@@ -56,6 +77,11 @@ record Scope(List<Entry> entries, @Nullable Scope outer) {
     List<Expression> listColumns() {
         return List.copyOf(
                 Expressions.collectColumns(Lists.map(entries, Entry::value)).values());
+    }
+
+    boolean hasName(String name) {
+        return entries.stream().anyMatch(entry -> entry.name().equalsIgnoreCase(name))
+                || (outer != null && outer.hasName(name));
     }
 
     List<Entry> listEntries(String qualifier) {

@@ -1,5 +1,6 @@
 package org.australis.sql.bind;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -15,6 +16,7 @@ import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds one SELECT. Its clauses are first bound over the FROM columns, with placeholders for aggregates and window
@@ -37,12 +39,12 @@ final class SelectBinder {
         initialOperatorCount = resolver.getOperatorCount();
         from = new FromBinder(queries).bindFromClause(select);
         filteredRows = new WhereBinder(queries).bindWhereClause(select, from);
-        grouping = new GroupingBinder(tree, select, from);
+        grouping = new GroupingBinder(tree, select, from, resolver.isOneShot());
         windowFunctions = new WindowFunctionBinder(
                 queries, select, new ExpressionBinder(tree, from.scope(), grouping::bindAggregate));
     }
 
-    BoundQuery bindSelect() {
+    BoundQuery bindSelect(@Nullable SortBinder sort) {
         List<SelectItem> items = SelectItem.bindItems(
                 tree, select, from.scope(), new ExpressionBinder(tree, from.scope(), this::bindAggregateOrWindow));
         Scope aliases =
@@ -56,6 +58,12 @@ final class SelectBinder {
                 tree.getPosition(select));
         SqlNode qualify = select.getQualify();
         Expression qualifyCondition = qualify == null ? Literals.TRUE : binder.bindCondition(qualify);
+        List<Relation.Ordering> order = sort == null
+                ? List.of()
+                : sort.bindTerms(
+                        items,
+                        from.scope(),
+                        termScope -> new ExpressionBinder(tree, termScope, this::bindAggregateOrWindow));
         Relation grouped = grouping.applyGrouping(
                 grouping.getGroupingSetCount() > 1
                         ? Relation.Unpruned.wrapInput(filteredRows, from.scope().listColumns())
@@ -66,14 +74,29 @@ final class SelectBinder {
         Expression condition =
                 rewriteExpression(qualifyCondition, tree.getPosition(qualify == null ? select : qualify));
         List<Expression> projections = Lists.map(items, item -> rewriteExpression(item.value(), item.position()));
-        Relation result = new Relation.Calc(windowed, new Selection(List.of(condition), projections));
+        Position position = tree.getPosition(select);
+        // A sort key that is no select item is a further column, up to the sort.
+        List<Expression> columns = new ArrayList<>(projections);
+        List<Relation.Ordering> sortKeys = Lists.map(
+                order,
+                term -> term.mapValue(value -> {
+                    Expression key = rewriteExpression(value, position);
+                    return new Expression.ColumnReference(Lists.addIfAbsent(columns, key), key.type());
+                }));
+        Relation result = new Relation.Calc(windowed, new Selection(List.of(condition), columns));
         Schema schema = new Schema(Lists.map(
                 Lists.createRange(0, items.size()),
                 index -> new Field(
                         items.get(index).name(), projections.get(index).type())));
         if (select.isDistinct()) {
-            result = new Relation.Aggregate(
-                    result, Expressions.referenceColumns(schema), List.of(), tree.getPosition(select));
+            if (columns.size() > projections.size()) {
+                throw position.createError("with DISTINCT, each term of ORDER BY must be a select item");
+            }
+            result = new BoundQuery(result, schema).removeDuplicates(position).relation();
+        }
+        if (sort != null) {
+            result = new Relation.Calc(
+                    sort.createSort(result, sortKeys), new Selection(List.of(), Expressions.referenceColumns(schema)));
         }
         return new BoundQuery(result, schema);
     }

@@ -9,6 +9,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.australis.core.AustralisException;
 import org.australis.engine.plan.Expression;
+import org.australis.sql.logical.Lists;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
 
@@ -23,7 +24,7 @@ record SelectItem(String name, Expression value, Position position) {
             Position position = tree.getPosition(node);
             if (node instanceof SqlIdentifier star && star.isStar()) {
                 String qualifier = String.join(".", star.names.subList(0, star.names.size() - 1));
-                List<Scope.Entry> entries = scope.listEntries(qualifier);
+                List<Scope.Entry> entries = Lists.filter(scope.listEntries(qualifier), entry -> !entry.isHidden());
                 if (entries.isEmpty()) {
                     throw position.createError("table or alias '" + qualifier + "' is not in the FROM clause");
                 }

@@ -8,6 +8,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
+import org.australis.sql.function.AggregateFunctions;
 import org.australis.sql.function.FunctionTable;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Relation;
@@ -48,10 +49,7 @@ final class WhereBinder {
 
     /** Binds a subquery that can name the columns of {@code outer}. {@code clause} is for error messages. */
     Subquery bindSubquery(FromItem outer, SqlNode query, String clause) {
-        if (!(query instanceof SqlSelect select)
-                || select.getGroup() != null
-                || select.getHaving() != null
-                || select.getQualify() != null) {
+        if (!(query instanceof SqlSelect select) || !isPlainSelect(select)) {
             throw tree.createError(
                     query,
                     "a subquery in " + clause
@@ -116,7 +114,7 @@ final class WhereBinder {
         return where == null ? List.of() : ExpressionBinder.flattenChain(where, SqlKind.AND);
     }
 
-    private static @Nullable SubqueryTest matchSubqueryTest(SqlNode conjunct) {
+    private @Nullable SubqueryTest matchSubqueryTest(SqlNode conjunct) {
         boolean isNegated = false;
         SqlNode node = conjunct;
         while (node instanceof SqlCall negation && node.getKind() == SqlKind.NOT) {
@@ -128,7 +126,27 @@ final class WhereBinder {
         return isTest
                         && node instanceof SqlCall call
                         && call.getOperandList().getLast().isA(SqlKind.QUERY)
+                        && (!queries.resolver().isOneShot() || canJoin(call, isNegated))
                 ? new SubqueryTest(call, isNegated)
                 : null;
+    }
+
+    /** Returns whether a test has a form that a join computes. {@link ConstantBinder} evaluates the others of a one-shot SELECT. */
+    private static boolean canJoin(SqlCall test, boolean isNegated) {
+        return (test.getKind() == SqlKind.EXISTS || (test.getKind() == SqlKind.IN && !isNegated))
+                && test.getOperandList().getLast() instanceof SqlSelect select
+                && isPlainSelect(select)
+                && select.getSelectList().stream().noneMatch(WhereBinder::containsAggregate);
+    }
+
+    private static boolean isPlainSelect(SqlSelect select) {
+        return select.getGroup() == null && select.getHaving() == null && select.getQualify() == null;
+    }
+
+    private static boolean containsAggregate(@Nullable SqlNode node) {
+        return node instanceof SqlCall call
+                && (call.getKind() == SqlKind.OVER
+                        || AggregateFunctions.isAggregate(ExpressionBinder.getFunctionName(call))
+                        || call.getOperandList().stream().anyMatch(WhereBinder::containsAggregate));
     }
 }

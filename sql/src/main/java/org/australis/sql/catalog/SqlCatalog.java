@@ -11,4 +11,9 @@ public interface SqlCatalog {
     /** Returns the text of a view's SELECT. */
     @Nullable
     String findViewText(String name);
+
+    /** Returns the record of a query. Only a one-shot SELECT reads one. */
+    default @Nullable RecordTable findRecord(String queryName) {
+        return null;
+    }
 }

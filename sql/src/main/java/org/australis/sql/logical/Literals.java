@@ -2,12 +2,15 @@ package org.australis.sql.logical;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.OptionalLong;
+import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.DataType;
 import org.australis.core.value.Values;
 import org.australis.core.value.WideDecimals;
+import org.australis.engine.Projection;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Expression.Literal;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +55,35 @@ public final class Literals {
     public static Literal parseLiteral(String text, DataType type) {
         ColumnBuilder builder = new ColumnBuilder(type.physicalType(), 1);
         Values.appendText(builder, type, text);
-        String value = switch (builder.build()) {
-            case Column.Ints ints -> Integer.toString(ints.values()[0]);
-            case Column.Longs longs -> Long.toString(longs.values()[0]);
-            case Column.Doubles doubles -> Double.toString(doubles.values()[0]);
+        return readLiteral(builder.build(), 0, type);
+    }
+
+    /** Returns the value of one row of a column of {@code type}. */
+    public static Literal readLiteral(Column column, int row, DataType type) {
+        if (column.isNull(row)) {
+            return new Literal(null, type.withNullable(true));
+        }
+        String value = switch (column) {
+            case Column.Ints ints -> Integer.toString(ints.values()[row]);
+            case Column.Longs longs -> Long.toString(longs.values()[row]);
+            case Column.Doubles doubles -> Double.toString(doubles.values()[row]);
             case Column.Bytes bytes ->
-                type.isWideDecimal() ? WideDecimals.readUnscaled(bytes, 0).toString() : bytes.getString(0);
+                type.isWideDecimal() ? WideDecimals.readUnscaled(bytes, row).toString() : bytes.getString(row);
         };
         return new Literal(value, type.withNullable(false));
+    }
+
+    /** Returns the value of an expression that references no column. */
+    public static Literal evaluateConstant(Expression constant) {
+        return constant instanceof Literal literal
+                ? literal
+                : readLiteral(
+                        Projection.compile(List.of(constant))
+                                .evaluate(new Batch(1, new long[1], new Column[0]))
+                                .batch()
+                                .getColumn(0),
+                        0,
+                        constant.type());
     }
 
     public static boolean isNull(Expression expression) {

@@ -54,6 +54,22 @@ public sealed interface Relation {
         }
     }
 
+    /** One row without columns: the input of a SELECT without FROM. Only a one-shot SELECT has it. */
+    record SingleRow() implements Relation {
+        @Override
+        public int getColumnCount() {
+            return 0;
+        }
+    }
+
+    /** ORDER BY, OFFSET and LIMIT. {@code limit} is {@code Long.MAX_VALUE} if there is none. Only a one-shot SELECT has it. */
+    record Sort(Relation input, List<Ordering> order, long offset, long limit) implements Relation {
+        @Override
+        public int getColumnCount() {
+            return input.getColumnCount();
+        }
+    }
+
     /** UNION ALL of inputs with equal column types. */
     record Union(List<Relation> inputs) implements Relation {
         @Override

@@ -4,14 +4,17 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.avatica.util.Quoting;
+import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.australis.core.AustralisException;
+import org.australis.engine.plan.Expression;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.TermBudget;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Calcite's parse tree of one text, and the source positions of its nodes. */
 public final class SyntaxTree {
+    /** Precedes the type in the subscript that stands for a {@code ::} cast. */
+    public static final String CAST_PREFIX = "::";
+
     private static final int MAX_LISTED_TOKEN_COUNT = 6;
 
     /** A token and its node take the memory of this many terms. */
@@ -37,7 +43,25 @@ public final class SyntaxTree {
     private final SqlNode root;
     private final TermBudget termBudget;
 
+    private final ExpressionExtension extension;
+
+    /** Binds the expressions whose meaning depends on the execution, such as parameters. */
+    public interface ExpressionExtension {
+        /** Returns null for an ordinary expression. {@code operandBinder} binds in the scope of {@code node}. */
+        @Nullable
+        Expression tryBind(SqlNode node, Function<SqlNode, Expression> operandBinder);
+    }
+
+    private SyntaxTree(SyntaxTree original, ExpressionExtension extension) {
+        tokensByLine = original.tokensByLine;
+        depthsByLine = original.depthsByLine;
+        root = original.root;
+        termBudget = original.termBudget;
+        this.extension = extension;
+    }
+
     private SyntaxTree(SqlText source, boolean isQuery, TermBudget termBudget) {
+        extension = (_, _) -> null;
         this.termBudget = termBudget;
         TokenRewriter.Result rewritten =
                 TokenRewriter.rewriteText(source, SqlParser.create("", CONFIG).getMetadata()::isReservedWord);
@@ -72,6 +96,18 @@ public final class SyntaxTree {
     /** Returns the budget for everything that is bound from this tree, however often. */
     public TermBudget getTermBudget() {
         return termBudget;
+    }
+
+    public SyntaxTree withExtension(ExpressionExtension newExtension) {
+        return new SyntaxTree(this, newExtension);
+    }
+
+    public ExpressionExtension getExtension() {
+        return extension;
+    }
+
+    public int getParameterNumber(SqlDynamicParam parameter) {
+        return getToken(parameter.getParserPosition()).getParameterNumber();
     }
 
     public SqlNode getRoot() {

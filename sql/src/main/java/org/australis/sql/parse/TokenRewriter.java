@@ -21,6 +21,7 @@ import org.australis.sql.syntax.TypeParser;
  * <ul>
  *   <li>An interval literal becomes {@code INTERVAL 'nanoseconds' SECOND}.
  *   <li>The type of a CAST becomes a quoted identifier that {@link TypeParser} reads back.
+ *   <li>{@code value::type} becomes a subscript that names the type, and a parameter {@code $n} becomes {@code ?}.
  *   <li>A word that Calcite reserves but the supported grammar does not need, such as dec, time or value, is quoted.
  *   <li>{@code [LEFT] SEMI JOIN} and {@code [LEFT] ANTI JOIN} become a LEFT JOIN whose source token is SEMI or ANTI.
  * </ul>
@@ -90,7 +91,12 @@ final class TokenRewriter {
 
     private void rewriteSymbol(Token token) {
         if (token.matches("::")) {
-            throw token.position().createError("the :: operator is not supported; use CAST(value AS type)");
+            appendLine(token, "[" + quoteText(SyntaxTree.CAST_PREFIX + TypeParser.parseExactType(cursor), "\"") + "]");
+            return;
+        }
+        if (token.getParameterNumber() >= 0) {
+            appendLine(token, "?");
+            return;
         }
         if (token.matches("(")) {
             openCalls.push(previousWord.equals("CASE") ? "" : previousWord);

@@ -16,9 +16,9 @@ import org.australis.sql.logical.Relation;
  * @param condition what each pair must satisfy
  * @param above filters of the join's output
  */
-record JoinConjuncts(
+public record JoinConjuncts(
         List<Expression> left, List<Expression> right, List<Expression> condition, List<Expression> above) {
-    static JoinConjuncts classifyConjuncts(Relation.Join join, List<Expression> filters) {
+    public static JoinConjuncts classifyConjuncts(Relation.Join join, List<Expression> filters) {
         int leftCount = join.left().getColumnCount();
         boolean dropsUnmatchedRows = join.type() == JoinType.INNER || join.type() == JoinType.SEMI;
         List<Expression> left = new ArrayList<>();

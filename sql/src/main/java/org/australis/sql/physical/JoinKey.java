@@ -9,9 +9,9 @@ import org.australis.sql.logical.Types;
 import org.jspecify.annotations.Nullable;
 
 /** An equality of a join. Each side is over the columns of its own input, and both have the same representation. */
-record JoinKey(Expression left, Expression right) {
+public record JoinKey(Expression left, Expression right) {
     /** Returns the key that a conjunct states, or null. */
-    static @Nullable JoinKey matchKey(Expression conjunct, int leftCount) {
+    public static @Nullable JoinKey matchKey(Expression conjunct, int leftCount) {
         if (!(conjunct instanceof Expression.Call call) || call.function() != ScalarFunction.EQUAL) {
             return null;
         }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
@@ -31,18 +32,26 @@ public final class OperatorPlanner {
     private final TermBudget termBudget = new TermBudget();
     private final List<TableDefinition> tables = new ArrayList<>();
     private final List<String> referenceTables = new ArrayList<>();
-    private final TimeAnalysis times = TimeAnalysis.createForTables(tables::get);
+    private final TimeAnalysis times;
 
-    private OperatorPlanner(Position queryPosition, TieColumns tieColumns) {
+    private OperatorPlanner(
+            Position queryPosition, TieColumns tieColumns, Function<TableDefinition, RowTimes> tableTimes) {
+        times = new TimeAnalysis(port -> tableTimes.apply(tables.get(port)));
         this.tieColumns = tieColumns;
         this.queryPosition = queryPosition;
     }
 
     public static OperatorTree planQuery(Relation relation, Schema schema, Position position) {
+        return planQuery(relation, schema, position, RowTimes::forTable);
+    }
+
+    /** {@code tableTimes} returns what is known about the timestamps of a table's rows. */
+    public static OperatorTree planQuery(
+            Relation relation, Schema schema, Position position, Function<TableDefinition, RowTimes> tableTimes) {
         TieColumns tieColumns = new TieColumns();
         while (true) {
             int extensionCount = tieColumns.getExtensionCount();
-            OperatorPlanner planner = new OperatorPlanner(position, tieColumns);
+            OperatorPlanner planner = new OperatorPlanner(position, tieColumns, tableTimes);
             PlanNode root =
                     planner.planRelation(relation, new Selection(List.of(), Expressions.referenceColumns(schema)));
             if (tieColumns.getExtensionCount() == extensionCount) {
@@ -86,6 +95,8 @@ public final class OperatorPlanner {
                 throw snapshot.position()
                         .createError(
                                 "a subquery of FOR SYSTEM_TIME AS OF cannot test another subquery; move that test to the outer WHERE");
+            case Relation.SingleRow _, Relation.Sort _ ->
+                throw queryPosition.createError("constant rows, ORDER BY and LIMIT have no result time");
             case Relation.Unpruned unpruned -> planUnpruned(unpruned, request);
         };
     }
@@ -141,7 +152,7 @@ public final class OperatorPlanner {
      * Returns the conjuncts that keep or drop whole groups of the given key columns, and so can be evaluated first. A DOUBLE
      * key is excluded because 0.0 and -0.0 share a group although an expression can tell them apart.
      */
-    static List<Expression> listKeyConjuncts(List<Expression> conjuncts, List<Expression> keys) {
+    public static List<Expression> listKeyConjuncts(List<Expression> conjuncts, List<Expression> keys) {
         List<Expression> safeKeys = Lists.filter(
                 keys, key -> key instanceof ColumnReference && key.type().physicalType() != PhysicalType.DOUBLE);
         Set<Integer> indexes = Expressions.collectColumns(safeKeys).keySet();

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * A conjunct of a join in the form {@code lower <= right - left <= upper}. Each side is over the columns of its own input.
  * An absent bound is {@link TimeBounds#UNBOUNDED} or its negation.
  */
-record TimeConstraint(Expression conjunct, Expression left, Expression right, long lower, long upper) {
+public record TimeConstraint(Expression conjunct, Expression left, Expression right, long lower, long upper) {
     /** Recognizes comparisons of sums of one timestamp of each input and constant intervals, and ABS of such a sum. */
-    static @Nullable TimeConstraint matchConstraint(Expression conjunct, int leftCount) {
+    public static @Nullable TimeConstraint matchConstraint(Expression conjunct, int leftCount) {
         if (!(conjunct instanceof Expression.Call call)) {
             return null;
         }

@@ -15,7 +15,8 @@ public final class Lexer {
 
     private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_$]*+");
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
-    private static final Pattern SYMBOL = Pattern.compile("<=|>=|<>|!=|=>|\\|\\||::|[-+*/%<>=(),.;\\[\\]]");
+    private static final Pattern SYMBOL =
+            Pattern.compile("<=|>=|<>|!=|=>|\\|\\||::|!?~\\*?|\\$\\d{1,5}+|[-+*/%<>=(),.;\\[\\]]");
 
     private final String text;
     private final String origin;

@@ -26,6 +26,11 @@ public record Token(Kind kind, String text, Position position, int startOffset, 
         return (kind == Kind.WORD || kind == Kind.SYMBOL) && text.equalsIgnoreCase(keywordOrSymbol);
     }
 
+    /** Returns the number of a parameter, such as 1 for {@code $1}, or -1 for any other token. */
+    public int getParameterNumber() {
+        return kind == Kind.SYMBOL && text.startsWith("$") ? Integer.parseInt(text.substring(1)) : -1;
+    }
+
     public boolean isIdentifier() {
         return kind == Kind.WORD || kind == Kind.QUOTED_IDENTIFIER;
     }

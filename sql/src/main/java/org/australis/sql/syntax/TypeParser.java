@@ -36,17 +36,18 @@ public final class TypeParser {
     private static DataType parseType(TokenCursor cursor, int maxDecimalPrecision) {
         Token name = cursor.readIdentifier("a type");
         DataType type = switch (name.getUpperCaseText()) {
-            case "BOOLEAN" -> DataType.BOOLEAN;
-            case "INT", "INTEGER" -> DataType.INT;
-            case "BIGINT" -> DataType.BIGINT;
-            case "REAL" -> DataType.REAL;
+            case "BOOLEAN", "BOOL" -> DataType.BOOLEAN;
+            case "INT", "INTEGER", "INT4" -> DataType.INT;
+            case "BIGINT", "INT8" -> DataType.BIGINT;
+            case "REAL", "FLOAT4" -> DataType.REAL;
+            case "FLOAT8" -> DataType.DOUBLE;
             case "DOUBLE" -> {
                 cursor.acceptTokens("PRECISION");
                 yield DataType.DOUBLE;
             }
             case "VARCHAR", "STRING", "TEXT" -> DataType.VARCHAR;
             case "DECIMAL", "NUMERIC" -> parseDecimalParameters(cursor, maxDecimalPrecision);
-            case "TIMESTAMP" -> parseTimestampParameters(cursor);
+            case "TIMESTAMP", "TIMESTAMPTZ" -> parseTimestampParameters(cursor);
             default ->
                 throw name.position()
                         .createError("type " + Values.quoteText(name.text()) + " is not supported here; use"

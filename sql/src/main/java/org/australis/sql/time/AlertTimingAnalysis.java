@@ -41,6 +41,15 @@ public final class AlertTimingAnalysis {
         return new AlertTiming(idRetention != Timestamps.END ? idRetention : maxDelay, idRetention);
     }
 
+    /** Returns the times of a record that {@code plans} have produced: those of its columns, and then the result time. */
+    public static RowTimes deriveRecordTimes(List<QueryPlan> plans, Function<String, TableDefinition> tablesByName) {
+        return RowTimes.mergeAlternatives(Lists.map(
+                        plans,
+                        plan -> analyzeStep(plan, plan.stages().getLast(), tablesByName)
+                                .times()))
+                .appendResultTime();
+    }
+
     private static StepOutput analyzeStep(
             QueryPlan plan, QueryPlan.Step step, Function<String, TableDefinition> tablesByName) {
         List<StepOutput> inputs = switch (step) {

@@ -31,7 +31,7 @@ public final class RowTimes {
         this.resultVariables = resultVariables;
     }
 
-    static RowTimes forTable(TableDefinition table) {
+    public static RowTimes forTable(TableDefinition table) {
         TimeBounds bounds = new TimeBounds();
         int time = bounds.addVariable(1);
         return new RowTimes(
@@ -152,6 +152,13 @@ public final class RowTimes {
 
     TimeBounds getBounds() {
         return bounds;
+    }
+
+    /** Returns the times of the same rows with their result time as a further column. */
+    RowTimes appendResultTime() {
+        RowTimes times = copy();
+        List<Integer> result = List.of(times.bounds.addExtreme(times.resultVariables, true));
+        return times.selectVariables(Lists.concatenate(times.columnVariables, result), result);
     }
 
     RowTimes copy() {

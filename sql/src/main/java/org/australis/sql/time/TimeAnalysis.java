@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.JoinType;
@@ -27,12 +26,8 @@ public final class TimeAnalysis {
     private final IntFunction<RowTimes> timesByPort;
     private final IdentityHashMap<PlanNode, RowTimes> cache = new IdentityHashMap<>();
 
-    TimeAnalysis(IntFunction<RowTimes> timesByPort) {
+    public TimeAnalysis(IntFunction<RowTimes> timesByPort) {
         this.timesByPort = timesByPort;
-    }
-
-    public static TimeAnalysis createForTables(IntFunction<TableDefinition> tablesByPort) {
-        return new TimeAnalysis(port -> RowTimes.forTable(tablesByPort.apply(port)));
     }
 
     public RowTimes getTimes(PlanNode node) {

@@ -1,0 +1,85 @@
+package org.australis.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.library.dependencies.Slice;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.sql.oneshot.SelectInput;
+
+/** Serves tables in slices of random sizes, with no more than the requested rows and columns, and records the requests. */
+final class MemoryInput implements SelectInput {
+    final List<Request> requests = new ArrayList<>();
+    long retainedFrom = Timestamps.BEGINNING;
+    long frontier = Timestamps.END;
+    int openReaderCount;
+    int readRowCount;
+
+    private final Map<String, Batch> rowsByTable;
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    MemoryInput(Map<String, Batch> rowsByTable) {
+        this.rowsByTable = rowsByTable;
+    }
+
+    @Override
+    public Batch readReferenceTable(String name) {
+        return rowsByTable.get(name);
+    }
+
+    @Override
+    public Extent getExtent(Request request) {
+        long[] times = sortTimes(rowsByTable.get(request.table().name()));
+        return new Extent(
+                retainedFrom, frontier, times.length == 0 ? Timestamps.BEGINNING : times[times.length - 1] + 1, "");
+    }
+
+    @Override
+    public Reader openReader(Request request) {
+        assertThat(request.span().from()).isBetween(retainedFrom, request.span().to() - 1);
+        assertThat(request.span().to()).isLessThanOrEqualTo(frontier);
+        requests.add(request);
+        openReaderCount++;
+        Batch rows = rowsByTable
+                .get(request.table().name())
+                .slice(request.span().from(), request.span().to());
+        long[] times = sortTimes(rows);
+        return new Reader() {
+            private long from = request.span().from();
+            private int endIndex;
+
+            @Override
+            public Slice readSlice() {
+                endIndex += random.nextInt(1, 30);
+                long to = endIndex < times.length
+                        ? times[endIndex]
+                        : request.span().to();
+                Batch selected = request.selection().selectRows(rows.slice(from, to));
+                from = to;
+                readRowCount += selected.rowCount();
+                return new Slice(
+                        to,
+                        request.selection()
+                                .restoreColumns(selected, request.table().schema()));
+            }
+
+            @Override
+            public void close() {
+                openReaderCount--;
+            }
+        };
+    }
+
+    private static long[] sortTimes(Batch rows) {
+        return Arrays.stream(rows.times(), 0, rows.rowCount())
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+}
