@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.engine.operator.Operator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compiled plan.
@@ -12,13 +13,14 @@ import org.australis.engine.operator.Operator;
  * @param vertices in topological order, which is also the order of their state in a checkpoint
  * @param consumersByPort the consumers of each input port of the fragment
  * @param safeStepDuration the result of {@link OutputExpansion#findSafeStepDuration}
+ * @param inputColumns the only columns that a scan reads of its table, or null for all
  */
 record OperatorGraph(
         List<Vertex> vertices,
         List<List<Edge>> consumersByPort,
         long memoryQuotaBytes,
         long safeStepDuration,
-        StateGrowth stateGrowth)
+        StateGrowth stateGrowth, @Nullable List<Integer> inputColumns)
         implements PipelineFactory {
     record Vertex(Supplier<Operator> factory, List<Edge> consumers) {}
 

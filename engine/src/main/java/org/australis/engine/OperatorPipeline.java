@@ -14,13 +14,17 @@ import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.SelectionReader;
+import org.australis.engine.operator.TableReader;
 import org.australis.engine.state.RowSelection;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes batches through one instance of an {@link OperatorGraph}, and enforces its memory quota. */
 final class OperatorPipeline implements Pipeline {
     /** Covers the state format of every operator. */
-    private static final int CHECKPOINT_VERSION = 3;
+    private static final int CHECKPOINT_VERSION = 4;
+
+/** Differs only in the sealed panes, whose reader tells the forms apart. */
+private static final int MIN_CHECKPOINT_VERSION = 3;
 
     private static final int COLUMN_OVERHEAD_BYTES = 48;
 
@@ -127,7 +131,12 @@ final class OperatorPipeline implements Pipeline {
             hasAcceptedRows = true;
             // New rows and their indexes replace shared ones.
             sharedBytes -= sharedBytes > 0 ? 2 * batch.estimateBytes() : 0;
-            deliverBatch(batch, graph.consumersByPort().get(port));
+            Batch rows = batch;
+if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
+rows = reader.takeRows(batch);
+checkMemoryQuota();
+}
+deliverBatch(rows, graph.consumersByPort().get(port));
         }
     }
 
@@ -154,10 +163,11 @@ final class OperatorPipeline implements Pipeline {
     /** A step that can overflow runs beside a fork of the state, from which it is repeated with an earlier boundary. */
     @Override
     public @Nullable Chunk runStep(List<PortBatch> input, long from, long limit, boolean allowsLargeOutput) {
-        boolean canOverflow =
-                Timestamps.add(from, graph.safeStepDuration()) < limit || isLargeInput(input, from, limit);
+        List<PortBatch> readInput = omitUnreadColumns(input);
+boolean canOverflow =
+                Timestamps.add(from, graph.safeStepDuration()) < limit || isLargeInput(readInput, from, limit);
         if (!allowsLargeOutput
-                && needsLargeCopies(input, canOverflow, graph.stateGrowth().canEmitTable(from, limit))) {
+                && needsLargeCopies(readInput, canOverflow, graph.stateGrowth().canEmitTable(from, limit))) {
             return null;
         }
         acquireOperators();
@@ -195,7 +205,17 @@ final class OperatorPipeline implements Pipeline {
         }
     }
 
-    /** Operators copy their input into their state. A fork, or the output of a whole table, copies the state. */
+    private List<PortBatch> omitUnreadColumns(List<PortBatch> input) {
+List<Integer> columns = graph.inputColumns();
+if (columns == null) { return input; }
+List<PortBatch> result = new ArrayList<>(input.size());
+for (PortBatch batch : input) {
+if (!batch.rows().isEmpty()) { result.add(new PortBatch(batch.port(), batch.rows().selectColumns(columns))); }
+}
+return result;
+}
+
+/** Operators copy their input into their state. A fork, or the output of a whole table, copies the state. */
     private boolean needsLargeCopies(List<PortBatch> input, boolean needsFork, boolean canEmitTable) {
         long limitBytes = graph.memoryQuotaBytes() / 4;
         return PortBatch.estimateTotalBytes(input) > limitBytes
@@ -316,8 +336,8 @@ final class OperatorPipeline implements Pipeline {
 
     void readCheckpoint(WireReader reader) {
         long version = reader.readVarLong();
-        if (version != CHECKPOINT_VERSION) {
-            throw reader.createError("pipeline checkpoint has version " + version + "; expected " + CHECKPOINT_VERSION);
+        if (version < MIN_CHECKPOINT_VERSION || version > CHECKPOINT_VERSION) {
+            throw reader.createError("pipeline checkpoint has version " + version + "; expected " + MIN_CHECKPOINT_VERSION + " to " + CHECKPOINT_VERSION);
         }
         long operatorCount = reader.readVarLong();
         if (operatorCount != operators.length) {

@@ -9,22 +9,28 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.engine.aggregate.DeferredAggregateOperator;
 import org.australis.engine.aggregate.GroupAggregateOperator;
+import org.australis.engine.aggregate.GroupCondition;
 import org.australis.engine.aggregate.OrderedOverOperator;
 import org.australis.engine.aggregate.OverOperator;
 import org.australis.engine.aggregate.SessionAggregateOperator;
+import org.australis.engine.aggregate.SharedAggregation;
 import org.australis.engine.aggregate.WindowAggregateOperator;
 import org.australis.engine.join.IntervalJoinOperator;
 import org.australis.engine.join.LookupJoinOperator;
 import org.australis.engine.join.ReferenceJoinOperator;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.rank.TopNOperator;
+import org.australis.engine.rank.TopNPruner;
 import org.australis.engine.session.SessionOperator;
 import org.australis.engine.stateless.CalcOperator;
 import org.australis.engine.stateless.UnionOperator;
 import org.australis.engine.stateless.WindowAssignOperator;
 import org.australis.engine.throttle.ThrottleOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the plan of a fragment into a graph of operators in which equal subtrees occur once. */
 public final class PipelineCompiler {
@@ -35,7 +41,10 @@ public final class PipelineCompiler {
     /** The nodes whose output arrays may be read after the call that delivers them has returned. */
     private final Set<PlanNode> retainedNodes = new HashSet<>();
 
-    private PipelineCompiler(PipelineOptions options) {
+    /** The operators that replace the plain ones of some nodes. */
+private final Map<PlanNode, Supplier<Operator>> specializedOperators = new HashMap<>();
+
+private PipelineCompiler(PipelineOptions options) {
         this.options = options;
     }
 
@@ -45,15 +54,36 @@ public final class PipelineCompiler {
      * @throws AustralisException if an expression is invalid or too large, or a reference table is not in {@code options}
      */
     public static PipelineFactory compile(PlanNode root, PipelineOptions options) {
-        PipelineCompiler compiler = new PipelineCompiler(options);
-        compiler.markRetainedNodes(root, true);
-        compiler.compileNode(root).add(OperatorGraph.Edge.OUTPUT);
-        return new OperatorGraph(
-                compiler.vertices,
-                compiler.consumersByPort,
+        return new PipelineCompiler(options).buildGraph(root, null);
+}
+
+/**
+ * Compiles a scan of which one pipeline reads all the rows that its stage depends on. It may omit output that the stage would reject,
+ * and shares work with the other scans that get the same instances of batches. It throws as {@link #compile} does.
+ */
+public static PipelineFactory compileScan(QueryPlan plan, int scanIndex, PipelineOptions options) {
+PlanNode root = plan.scans().get(scanIndex).root();
+PipelineCompiler compiler = new PipelineCompiler(options);
+if (root instanceof PlanNode.TopN topN) {
+TopNPruner pruner = TopNPruner.tryCreate(topN);
+compiler.specializedOperators.put(root, () -> new TopNOperator(topN, pruner));
+} else if (root instanceof PlanNode.WindowAggregate partial) {
+SharedAggregation sharedAggregation = SharedAggregation.tryCreate(partial);
+Supplier<WindowAggregateOperator> factory = () -> new WindowAggregateOperator(partial, options.queryStart(), sharedAggregation);
+GroupCondition condition = GroupCondition.deriveCondition(plan, scanIndex);
+compiler.specializedOperators.put(root, condition == null ? factory::get
+   : DeferredAggregateOperator.compile(partial, condition, options.memoryQuotaBytes() / 4, factory));
+}
+return compiler.buildGraph(root, ScanSelections.listColumns(root));
+}
+
+private OperatorGraph buildGraph(PlanNode root, @Nullable List<Integer> inputColumns) {
+markRetainedNodes(root, true);
+compileNode(root).add(OperatorGraph.Edge.OUTPUT);
+return new OperatorGraph(vertices, consumersByPort,
                 options.memoryQuotaBytes(),
                 OutputExpansion.findSafeStepDuration(root),
-                StateGrowth.analyzePlan(root));
+                StateGrowth.analyzePlan(root), inputColumns);
     }
 
     private void markRetainedNodes(PlanNode node, boolean isOutputRetained) {
@@ -93,7 +123,9 @@ public final class PipelineCompiler {
     }
 
     private Supplier<Operator> compileOperator(PlanNode node) {
-        long queryStart = options.queryStart();
+        Supplier<Operator> specialized = specializedOperators.get(node);
+if (specialized != null) { return specialized; }
+long queryStart = options.queryStart();
         boolean isOutputRetained = retainedNodes.contains(node);
         return switch (node) {
             case PlanNode.Calc calc -> CalcOperator.compile(calc, isOutputRetained);

@@ -1,6 +1,7 @@
 package org.australis.engine;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.core.schema.Schema;
 import org.australis.core.selection.RangeFilter;
@@ -21,18 +22,22 @@ public final class ScanSelections {
      * count as on the whole table.
      */
     public static Selection deriveSelection(QueryPlan.Scan scan) {
-        PlanNode node = scan.root();
-        BitSet columns = selectAllColumns(node.schema());
         RangeFilter filter = RangeFilter.ALL_ROWS;
-        for (; !node.inputs().isEmpty(); node = node.inputs().getFirst()) {
-            columns = findInputColumns(node, columns);
+for (PlanNode node = scan.root(); !node.inputs().isEmpty(); node = node.inputs().getFirst()) {
+            
             if (node instanceof PlanNode.Calc calc && calc.predicate() != null && passesTableRows(calc.input())) {
                 filter = CompiledCondition.deriveRangeFilter(
                         calc.predicate(), scan.findTableSchema().size());
             }
         }
-        return new Selection(null, columns.stream().boxed().toList(), filter);
-    }
+        return new Selection(null, listColumns(scan.root()), filter); }
+
+/** Returns the columns of the table that a scan reads, in ascending order. */
+static List<Integer> listColumns(PlanNode scanRoot) {
+BitSet columns = selectAllColumns(scanRoot.schema());
+for (PlanNode node = scanRoot; !node.inputs().isEmpty(); node = node.inputs().getFirst()) { columns = findInputColumns(node, columns); }
+return columns.stream().boxed().toList();
+}
 
     /** Returns whether the output rows start with the table's columns, and no expression was evaluated on them. */
     private static boolean passesTableRows(PlanNode node) {
@@ -73,11 +78,7 @@ public final class ScanSelections {
     }
 
     private static void addReferences(@Nullable Expression expression, BitSet columns) {
-        if (expression instanceof Expression.ColumnReference reference) {
-            columns.set(reference.index());
-        } else if (expression instanceof Expression.Call call) {
-            call.arguments().forEach(argument -> addReferences(argument, columns));
-        }
+        if (expression != null) { expression.streamColumns().forEach(columns::set); }
     }
 
     private static BitSet selectAllColumns(Schema schema) {

@@ -1,6 +1,7 @@
 package org.australis.core.batch;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
 
 /**
  * An immutable multiset of rows in columnar form. Row order carries no meaning unless a method says so.
@@ -42,7 +43,14 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
         return -1;
     }
 
-    /** Returns the rows {@code rows[0..count)}, in that order. */
+    /** Returns the columns at {@code indexes}, without copying values. */
+public Batch selectColumns(List<Integer> indexes) {
+Column[] result = new Column[indexes.size()];
+for (int index = 0; index < result.length; index++) { result[index] = columns[indexes.get(index)]; }
+return new Batch(rowCount, times, result);
+}
+
+/** Returns the rows {@code rows[0..count)}, in that order. */
     public Batch gather(int[] rows, int count) {
         Column[] result = new Column[columns.length];
         for (int index = 0; index < result.length; index++) {

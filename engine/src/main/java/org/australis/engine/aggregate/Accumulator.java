@@ -22,7 +22,10 @@ interface Accumulator {
     /** Returns the state columns of the layout. They share no mutable array with this accumulator. */
     List<Column> exportStates(int groupCount);
 
-    long estimateBytes();
+    /** Copies {@code source}, which has the same class and is not modified, into this empty accumulator. */
+void copyFrom(Accumulator source);
+
+long estimateBytes();
 
     static Accumulator create(PartialAggregateLayout.State state) {
         PhysicalType type = state.argumentType();

@@ -15,6 +15,7 @@ import org.australis.engine.state.KeyTable;
  *
  * @param stateKeys the key columns of a state batch
  * @param firstStateColumns the first column of each state in a state batch
+ * @param statesByCall the indexes of the {@linkplain PartialAggregateLayout#listCallStates states} of each call
  * @param inputColumns the keys and arguments, each once
  * @param hasFixedWidthInput whether none of {@code inputColumns} holds byte strings
  * @param inputIsPartial whether the operator's input is state batches
@@ -25,8 +26,7 @@ record Aggregation(
         List<AggregateCall> calls,
         List<State> states,
         List<Integer> stateKeys,
-        int[] firstStateColumns,
-        int[] inputColumns,
+        int[] firstStateColumns, List<int[]> statesByCall, int[] inputColumns,
         boolean hasFixedWidthInput,
         boolean inputIsPartial) {
 
@@ -58,11 +58,18 @@ record Aggregation(
                 calls,
                 states,
                 stateKeys,
-                firstStateColumns,
-                inputColumns,
+                firstStateColumns, calls.stream().map(call -> PartialAggregateLayout.listCallStates(call).stream().mapToInt(states::indexOf).toArray()).toList(), inputColumns,
                 IntStream.of(inputColumns)
                         .noneMatch(column ->
                                 !inputIsPartial && input.getType(column).physicalType() == PhysicalType.BYTES),
                 inputIsPartial);
     }
+
+/** Returns the column of a state batch that is NULL unless the group has a value beyond an {@link AggregateCall#cutoff}, or -1. */
+int findCutoffColumn() {
+for (int index = 0; index < states.size(); index++) {
+if (states.get(index).cutoff() != null) { return firstStateColumns[index]; }
+}
+return -1;
+}
 }

@@ -18,7 +18,7 @@ import org.australis.engine.state.ScratchArrays;
 
 /**
  * The groups of one pane or window, and their accumulators. Its state batch (pane start, keys, state columns) is the
- * one format for PARTIAL output, sealed panes, forks and checkpoints.
+ * one format for PARTIAL output, sealed panes and checkpoints.
  */
 final class AggregationTable implements BucketState {
 
@@ -71,19 +71,13 @@ final class AggregationTable implements BucketState {
         }
     }
 
-    /** The snapshot omits distinct text, which is forked instead. Its groups get the same ids in both tables. */
+    
     @Override
     public void copyFrom(BucketState source) {
         AggregationTable table = (AggregationTable) source;
-        groups.shareText(table.groups);
-        Accumulator[] exportedAccumulators = table.accumulators.clone();
-        for (int index = 0; index < accumulators.length; index++) {
-            if (table.accumulators[index] instanceof DistinctAccumulator distinctValues && distinctValues.holdsText()) {
-                exportedAccumulators[index] = accumulators[index];
-                accumulators[index] = distinctValues.createFork();
-            }
-        }
-        importState(table.buildStates(0, 0, exportedAccumulators));
+        groups.copyFrom(table.groups);
+capacity = table.capacity;
+for (int index = 0; index < accumulators.length; index++) { accumulators[index].copyFrom(table.accumulators[index]); }
     }
 
     @Override
@@ -97,12 +91,9 @@ final class AggregationTable implements BucketState {
     }
 
     Batch buildStates(long paneStart, long resultTime) {
-        return buildStates(paneStart, resultTime, accumulators);
-    }
-
-    private Batch buildStates(long paneStart, long resultTime, Accumulator[] exportedAccumulators) {
+        
         List<Column> columns = buildKeyColumns(paneStart);
-        for (Accumulator accumulator : exportedAccumulators) {
+        for (Accumulator accumulator : accumulators) {
             columns.addAll(accumulator.exportStates(groups.size()));
         }
         return buildBatch(resultTime, columns);
@@ -112,8 +103,7 @@ final class AggregationTable implements BucketState {
     Batch buildResults(long resultTime, long... windowBounds) {
         List<Column> columns = buildKeyColumns(windowBounds);
         long textBytes = 0;
-        for (AggregateCall call : aggregation.calls()) {
-            columns.add(buildResultColumn(call));
+        for (int index = 0; index < aggregation.calls().size(); index++) { columns.add(buildResultColumn(aggregation.calls().get(index), aggregation.statesByCall().get(index)));
             if (columns.getLast() instanceof Column.Bytes text) {
                 textBytes += text.offsets()[groups.size()];
                 ResultTextLimit.checkSize(textBytes);
@@ -156,10 +146,8 @@ final class AggregationTable implements BucketState {
                 groups.size(), BatchChunks.repeatTime(resultTime, groups.size()), columns.toArray(Column[]::new));
     }
 
-    private Column buildResultColumn(AggregateCall call) {
-        State firstState = PartialAggregateLayout.listCallStates(call).getFirst();
-        return switch (getAccumulator(firstState)) {
-            case CountAccumulator rowCounts -> buildTotalColumn(call, rowCounts);
+    private Column buildResultColumn(AggregateCall call, int[] states) { return switch (accumulators[states[0]]) {
+            case CountAccumulator rowCounts -> buildTotalColumn(call, states, rowCounts);
             case DistinctAccumulator distinctValues -> buildDistinctColumn(call, distinctValues);
             case FirstValueAccumulator firstValues -> firstValues.buildResults(call, groups.size());
             case ArrayAccumulator arrays -> arrays.buildResults(call, groups.size());
@@ -167,17 +155,16 @@ final class AggregationTable implements BucketState {
         };
     }
 
-    private Column buildTotalColumn(AggregateCall call, CountAccumulator rowCounts) {
+    private Column buildTotalColumn(AggregateCall call, int[] states, CountAccumulator rowCounts) {
         long[] valueCounts = rowCounts.copyCounts(groups.size());
         if (call.argument() >= 0) {
-            ((CountAccumulator) getAccumulator(State.of(StateKind.NULL_COUNT, call))).subtractFrom(valueCounts);
+            ((CountAccumulator) accumulators[states[1]]).subtractFrom(valueCounts);
         }
         return call.kind() == AggregateCall.Kind.COUNT
                 ? new Column.Longs(valueCounts, null)
                 : buildSumColumn(
                         call,
-                        (SumAccumulator) getAccumulator(
-                                PartialAggregateLayout.listCallStates(call).getLast()),
+                        (SumAccumulator) accumulators[states[2]],
                         valueCounts);
     }
 
@@ -203,7 +190,5 @@ final class AggregationTable implements BucketState {
         return result.build();
     }
 
-    private Accumulator getAccumulator(State state) {
-        return accumulators[aggregation.states().indexOf(state)];
-    }
+    
 }

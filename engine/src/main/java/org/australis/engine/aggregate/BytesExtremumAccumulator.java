@@ -70,8 +70,9 @@ final class BytesExtremumAccumulator implements Accumulator {
         return List.of(builder.build());
     }
 
-    @Override
-    public long estimateBytes() {
+    @Override public void copyFrom(Accumulator source) { BytesExtremumAccumulator other = (BytesExtremumAccumulator) source; extrema = other.extrema.clone(); valueBytes = other.valueBytes; }
+
+@Override public long estimateBytes() {
         return valueBytes + (long) BYTES_PER_GROUP * extrema.length;
     }
 }

@@ -72,8 +72,9 @@ final class CountAccumulator implements Accumulator {
         return List.of(new Column.Longs(copyCounts(groupCount), null));
     }
 
-    @Override
-    public long estimateBytes() {
+    @Override public void copyFrom(Accumulator source) { CountAccumulator other = (CountAccumulator) source; counts = other.counts.clone(); capacity = other.capacity; }
+
+@Override public long estimateBytes() {
         return (long) Long.BYTES * counts.length;
     }
 

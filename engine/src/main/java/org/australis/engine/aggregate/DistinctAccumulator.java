@@ -35,17 +35,7 @@ final class DistinctAccumulator implements Accumulator {
         this.hashedPairs = new KeyTable(List.of(PhysicalType.INT, type), 0);
     }
 
-    boolean holdsText() {
-        return type == PhysicalType.BYTES;
-    }
-
-    /** Returns an independent accumulator that shares the text until it inserts a value. */
-    DistinctAccumulator createFork() {
-        DistinctAccumulator fork = new DistinctAccumulator(type);
-        fork.hashedPairs.copyFrom(hashedPairs);
-        fork.bitmaps = bitmaps.clone();
-        return fork;
-    }
+    
 
     Pairs listPairs() {
         int pair = hashedPairs.size();
@@ -166,8 +156,9 @@ final class DistinctAccumulator implements Accumulator {
                 offsets, writer.size() == writer.array().length ? writer.array() : writer.toByteArray(), null);
     }
 
-    @Override
-    public long estimateBytes() {
+    @Override public void copyFrom(Accumulator source) { DistinctAccumulator other = (DistinctAccumulator) source; hashedPairs.copyFrom(other.hashedPairs); bitmaps = other.bitmaps.clone(); }
+
+@Override public long estimateBytes() {
         return hashedPairs.estimateBytes() + (long) Long.BYTES * bitmaps.length;
     }
 

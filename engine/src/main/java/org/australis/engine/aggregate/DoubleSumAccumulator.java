@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
@@ -29,11 +30,16 @@ final class DoubleSumAccumulator implements SumAccumulator {
     private static final double CORRECTION_TOLERANCE = 0x1p-48;
 
     private static final int OVERFLOW_BYTES = 256;
+private static final long EXPONENT_MASK = 0x7FFL << 52;
+private static final int SHORT_SHIFT = Long.SIZE - Short.SIZE;
+
+/** The quick compiler has no intrinsic for {@link Long#reverse}. */
+private static final int[] REVERSED_BYTES = IntStream.range(0, 256).map(bits -> Integer.reverse(bits) >>> 24).toArray();
 
     /** The high part of a group is at {@code 2 * group}, and the low part follows it. */
     private double[] parts = {};
 
-    private @Nullable Int2ObjectMap<WideSum> overflows;
+    private @Nullable Int2ObjectOpenHashMap<WideSum> overflows;
 
     @Override
     public void resize(int capacity) {
@@ -61,22 +67,11 @@ final class DoubleSumAccumulator implements SumAccumulator {
         int[] groups = input.groups();
         double[] highs = states.getDoubles(firstColumn);
         long[] lowBits = states.getLongs(firstColumn + 1);
-        addTerms(input, highs);
-        try (ScratchArrays scratch = new ScratchArrays(input.count(), false)) {
-            // Whether a sum has a low part is unpredictable, so those that have one are listed without a branch.
-            int[] lowIndexes = scratch.acquireInts();
-            int lowCount = 0;
-            for (int index = 0, count = input.count(); index < count; index++) {
-                long bits = lowBits[rows[index]];
-                lowIndexes[lowCount] = index;
-                lowCount += (int) ((bits | -bits) >>> 63);
-            }
-            for (int next = 0; next < lowCount; next++) {
-                int row = rows[lowIndexes[next]];
-                addTerm(groups[lowIndexes[next]], decodeLow(highs[row], lowBits[row]));
-            }
-        }
-        Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
+        for (int index = 0; (index = mergeWithoutOverflow(input, highs, lowBits, index)) < input.count(); index++) {
+addTerm(groups[index], highs[rows[index]]);
+if (lowBits[rows[index]] != 0) { addTerm(groups[index], decodeLow(highs[rows[index]], lowBits[rows[index]])); }
+}
+Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
         if (encoded.offsets()[states.rowCount()] > 0) {
             for (int index = 0, count = input.count(); index < count; index++) {
                 int row = rows[index];
@@ -100,8 +95,7 @@ final class DoubleSumAccumulator implements SumAccumulator {
             WideSum overflow = findOverflow(group);
             double high = parts[2 * group] + parts[2 * group + 1];
             double low = computeSumError(parts[2 * group], parts[2 * group + 1], high);
-            long bits = low == 0 ? 0 : encodeLow(high, low);
-            if (low == 0 || decodeLow(high, bits) == low) {
+            long bits = encodeLow(high, low); if (decodeLow(high, bits) == low) {
                 highs[group] = high;
                 lowBits[group] = bits;
             } else {
@@ -128,8 +122,9 @@ final class DoubleSumAccumulator implements SumAccumulator {
         return true;
     }
 
-    @Override
-    public long estimateBytes() {
+    @Override public void copyFrom(Accumulator source) { DoubleSumAccumulator other = (DoubleSumAccumulator) source; parts = other.parts.clone(); overflows = other.overflows == null ? null : other.overflows.clone(); }
+
+@Override public long estimateBytes() {
         return (long) Double.BYTES * parts.length + (overflows == null ? 0 : (long) OVERFLOW_BYTES * overflows.size());
     }
 
@@ -164,7 +159,30 @@ final class DoubleSumAccumulator implements SumAccumulator {
         return count;
     }
 
-    void addTerm(int group, double value) {
+    /** As {@link #addWithoutOverflow}, for exported sums. */
+private int mergeWithoutOverflow(GroupedRows input, double[] highs, long[] lowBits, int first) {
+int[] rows = input.rows();
+int[] groups = input.groups();
+int count = input.count();
+double[] sums = parts;
+for (int index = first; index < count; index++) {
+int offset = 2 * groups[index];
+double value = highs[rows[index]];
+double lowValue = decodeLow(value, lowBits[rows[index]]);
+double high = sums[offset];
+double low = sums[offset + 1];
+double newHigh = high + value;
+double error = computeSumError(high, value, newHigh);
+double lowTerm = error + lowValue;
+double newLow = low + lowTerm;
+if (lowTerm - error != lowValue || lowTerm - lowValue != error || newLow - low != lowTerm || newLow - lowTerm != low) { return index; }
+sums[offset] = newHigh;
+sums[offset + 1] = newLow;
+}
+return count;
+}
+
+void addTerm(int group, double value) {
         double high = parts[2 * group];
         double low = parts[2 * group + 1];
         double newHigh = high + value;
@@ -209,12 +227,19 @@ final class DoubleSumAccumulator implements SumAccumulator {
 
     /** The low part usually has a few significant bits. Reversing them yields a small integer, which packs tightly. */
     private static long encodeLow(double high, double low) {
-        return Long.reverse((long) (low / Math.ulp(high) * LOW_BITS_SCALE));
-    }
+        long fraction = (long) (low / computeUlp(high) * LOW_BITS_SCALE);
+return fraction << Short.SIZE == 0 ? reverseShort((int) (fraction >>> SHORT_SHIFT)) : Long.reverse(fraction);
+}
 
-    private static double decodeLow(double high, long bits) {
-        return (double) Long.reverse(bits) / LOW_BITS_SCALE * Math.ulp(high);
-    }
+private static double decodeLow(double high, long bits) {
+long fraction = bits >>> Short.SIZE == 0 ? (long) reverseShort((int) bits) << SHORT_SHIFT : Long.reverse(bits);
+return (double) fraction * (1 / LOW_BITS_SCALE) * computeUlp(high);
+}
+
+private static int reverseShort(int bits) { return REVERSED_BYTES[bits & 0xFF] << Byte.SIZE | REVERSED_BYTES[bits >> Byte.SIZE]; }
+
+/** Equals {@link Math#ulp} from 2^-1022 on, and is small enough for the quick compiler to inline. A smaller sum has no low part. */
+private static double computeUlp(double value) { return Double.longBitsToDouble(Double.doubleToRawLongBits(value) & EXPONENT_MASK) * 0x1p-52; }
 
     WideSum computeWideSum(int group) {
         return Objects.requireNonNullElse(findOverflow(group), WideSum.ZERO)

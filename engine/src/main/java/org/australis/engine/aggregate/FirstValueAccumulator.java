@@ -60,8 +60,9 @@ final class FirstValueAccumulator implements Accumulator {
         return minima.exportStates(groupCount);
     }
 
-    @Override
-    public long estimateBytes() {
+    @Override public void copyFrom(Accumulator source) { FirstValueAccumulator other = (FirstValueAccumulator) source; minima.copyFrom(other.minima); }
+
+@Override public long estimateBytes() {
         return minima.estimateBytes();
     }
 }

@@ -101,8 +101,9 @@ final class IntegerSumAccumulator implements SumAccumulator {
         return value.bitLength() < Long.SIZE && appendIfInRange(value.longValue(), type, result);
     }
 
-    @Override
-    public long estimateBytes() {
+    @Override public void copyFrom(Accumulator source) { IntegerSumAccumulator other = (IntegerSumAccumulator) source; sums = other.sums.clone(); carries = other.carries.clone(); }
+
+@Override public long estimateBytes() {
         return 2L * Long.BYTES * sums.length;
     }
 

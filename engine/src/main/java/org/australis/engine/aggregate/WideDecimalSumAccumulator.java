@@ -83,8 +83,9 @@ final class WideDecimalSumAccumulator implements SumAccumulator {
         return true;
     }
 
-    @Override
-    public long estimateBytes() {
+    @Override public void copyFrom(Accumulator source) { WideDecimalSumAccumulator other = (WideDecimalSumAccumulator) source; sums = other.sums.clone(); }
+
+@Override public long estimateBytes() {
         return (long) BYTES_PER_GROUP * sums.length;
     }
 }

@@ -9,6 +9,7 @@ import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.SelectionReader;
+import org.australis.engine.operator.TableReader;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
 import org.australis.engine.state.BatchChunks;
@@ -20,52 +21,61 @@ import org.jspecify.annotations.Nullable;
  * Executes {@link PlanNode.WindowAggregate}. Each row is added to one pane. A complete pane is emitted as it is for a
  * tumbling window or the PARTIAL phase, and is sealed into a {@link PaneTree} for any other window.
  */
-public final class WindowAggregateOperator implements Operator, SelectionReader {
+public final class WindowAggregateOperator implements Operator, SelectionReader, TableReader {
     private final PlanNode.WindowAggregate node;
     private final Aggregation aggregation;
     private final long paneWidth;
     private final TimeBuckets<AggregationTable> openPanes;
     private final PaneTree sealedPanes;
-    private final @Nullable CutoffFilter cutoffFilter;
+    private final @Nullable SharedAggregation sharedAggregation;
     /** No window that starts before this time remains to be emitted. For a cumulative one, its last pane counts. */
     private long minWindowStart;
     /** The group count of the last complete pane, which sizes the next one. */
     private int expectedGroupCount;
-    /** The group count of the last hopping window, which sizes the next one. */
-    private int lastWindowGroupCount;
+    
 
     /** The pane that was created last, or null if any pane has completed since. */
     private @Nullable AggregationTable newestPane;
 
     private long errorCount;
 
-    public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart) {
-        this(
-                node,
+    public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart) { this(node, queryStart, null); }
+
+/** {@code sharedAggregation} is null unless the operator is the last of a scan. */
+public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart, @Nullable SharedAggregation sharedAggregation) { this(node, sharedAggregation,
                 Aggregation.create(node.input().schema(), node.keys(), node.calls(), node.phase() == Phase.FINAL),
                 findFirstWindowStart(node, queryStart));
     }
 
-    private WindowAggregateOperator(PlanNode.WindowAggregate node, Aggregation aggregation, long minWindowStart) {
+    private WindowAggregateOperator(PlanNode.WindowAggregate node, @Nullable SharedAggregation sharedAggregation, Aggregation aggregation, long minWindowStart) {
+this.sharedAggregation = sharedAggregation;
         this.node = node;
         this.aggregation = aggregation;
         this.minWindowStart = minWindowStart;
-        paneWidth = BigInteger.valueOf(node.slide())
-                .gcd(BigInteger.valueOf(node.size()))
-                .longValue();
+        paneWidth = Timestamps.computeGcd(node.slide(), node.size());
         openPanes = new TimeBuckets<>(node.timeColumn(), paneWidth, this::createPane);
         sealedPanes = new PaneTree(aggregation, paneWidth, node.size());
-        cutoffFilter = CutoffFilter.tryCreate(node, aggregation);
+        
     }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        if (cutoffFilter == null) {
-            openPanes.addRows(batch);
-        } else {
-            cutoffFilter.addStates(batch);
-        }
-    }
+        openPanes.addRows(batch); }
+
+@Override
+public Batch takeRows(Batch tableRows) {
+SharedAggregation.Reduction reduction = sharedAggregation == null ? null : sharedAggregation.findReduction(tableRows);
+if (reduction == null) { return tableRows; }
+for (Batch states : reduction.statesByPane()) {
+openPanes.updateBucket(states.getLongs(0)[0], pane -> pane.importState(states));
+}
+return reduction.otherRows();
+}
+
+/** Adds rows to the pane at {@code start}, without reading their time column. */
+void addToPane(long start, Batch batch, RowSelection selection) {
+openPanes.updateBucket(start, pane -> pane.addRows(batch, selection));
+}
 
     @Override
     public void acceptSelection(Batch batch, RowSelection selection) {
@@ -74,9 +84,7 @@ public final class WindowAggregateOperator implements Operator, SelectionReader 
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        if (cutoffFilter != null) {
-            cutoffFilter.drainStates(this);
-        }
+        
         long endLimit = Timestamps.subtract(boundary, node.delay());
         openPanes.removeBefore(
                 Timestamps.subtract(endLimit, paneWidth), (start, pane) -> completePane(start, pane, output));
@@ -88,8 +96,9 @@ public final class WindowAggregateOperator implements Operator, SelectionReader 
     }
 
     @Override
-    public Operator fork() {
-        WindowAggregateOperator copy = new WindowAggregateOperator(node, aggregation, minWindowStart);
+    public WindowAggregateOperator fork() {
+        WindowAggregateOperator copy = new WindowAggregateOperator(node, sharedAggregation, aggregation, minWindowStart);
+copy.expectedGroupCount = expectedGroupCount;
         copy.openPanes.copyFrom(openPanes);
         copy.sealedPanes.copyFrom(sealedPanes);
         copy.errorCount = errorCount;
@@ -186,10 +195,7 @@ public final class WindowAggregateOperator implements Operator, SelectionReader 
     }
 
     private void emitSealedPanes(long start, long end, Consumer<Batch> output) {
-        AggregationTable window = new AggregationTable(aggregation, lastWindowGroupCount);
-        sealedPanes.mergeSpan(start, end, window);
-        emitWindow(start, end, window, output);
-        lastWindowGroupCount = window.getGroupCount();
+        emitWindow(start, end, sealedPanes.mergeWindow(start, end), output);
     }
 
     private static long findFirstWindowStart(PlanNode.WindowAggregate node, long queryStart) {

@@ -3,7 +3,9 @@ package org.australis.engine.expression;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
+import org.australis.engine.state.RowSelection;
 
 /**
  * Evaluates a condition one conjunct at a time, each on the rows that the earlier ones kept. From the observed pass
@@ -53,7 +55,11 @@ public final class AdaptiveFilter {
 
     /** Writes the rows in {@code [from, to)} that satisfy the predicate to {@code rows}, and returns their count. */
     public int selectRows(Batch batch, int from, int to, int[] rows) {
-        RowPairs selection = new RowPairs(rows, NO_ROWS);
+        if (steps.length == 0) {
+for (int row = from; row < to; row++) { rows[row - from] = row; }
+return to - from;
+}
+RowPairs selection = new RowPairs(rows, NO_ROWS);
         Threshold threshold = steps[0].conjunct.threshold();
         int candidateCount = threshold == null ? -1 : ThresholdCache.findCandidates(threshold, batch, from, to, rows);
         int count = candidateCount < 0
@@ -68,7 +74,17 @@ public final class AdaptiveFilter {
         return count;
     }
 
-    /** Keeps those of the first {@code count} pairs that satisfy the condition, in order, and returns their count. */
+    /** Passes the rows that satisfy the predicate to {@code consumer}, in blocks that stay in the CPU cache between conjuncts. */
+public void selectBlocks(Batch batch, Consumer<RowSelection> consumer) {
+RowSelection.forEachBlock(batch.rowCount(), (from, to, rows) -> selectRows(batch, from, to, rows), consumer);
+}
+
+/** Keeps those of {@code rows[0..count)} that satisfy the predicate, in order, and returns their count. */
+public int filterRows(Batch batch, int[] rows, int count) {
+return applySteps(0, Kernel.Loop.SELECTION, batch, batch, count, new RowPairs(rows, NO_ROWS));
+}
+
+/** Keeps those of the first {@code count} pairs that satisfy the condition, in order, and returns their count. */
     public int selectPairs(Batch left, Batch right, RowPairs pairs, int count) {
         int passCount = applySteps(0, Kernel.Loop.PAIRS, left, right, count, pairs);
         countInputRows(count);

@@ -40,7 +40,11 @@ record DoubleInterval(int column, long firstRank, long lastRank) {
                 : null;
     }
 
-    boolean canFilter(Batch batch) {
+    boolean contains(DoubleInterval other) {
+return column == other.column && Long.compareUnsigned(firstRank, other.firstRank) <= 0 && Long.compareUnsigned(other.lastRank, lastRank) <= 0;
+}
+
+boolean canFilter(Batch batch) {
         return batch.getColumn(column) instanceof Column.Doubles doubles && doubles.nulls() == null;
     }
 

@@ -33,7 +33,7 @@ public record AggregateCall(
         this(kind, argument, argumentType, distinct, result, List.of());
     }
 
-    public AggregateCall withCutoff(double newCutoff) {
+    public AggregateCall withCutoff(@Nullable Double newCutoff) {
         return new AggregateCall(kind, argument, argumentType, distinct, result, order, newCutoff);
     }
 

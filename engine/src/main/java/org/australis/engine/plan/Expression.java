@@ -2,6 +2,7 @@ package org.australis.engine.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.australis.core.schema.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,15 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "node")
 public sealed interface Expression {
     DataType type();
+
+/** Returns the index of each column reference in this expression. */
+default IntStream streamColumns() {
+return switch (this) {
+case ColumnReference reference -> IntStream.of(reference.index());
+case Call call -> call.arguments().stream().flatMapToInt(Expression::streamColumns);
+case Literal _ -> IntStream.empty();
+};
+}
 
     /** An input column. In a join condition, the right input's columns follow the left input's. */
     record ColumnReference(int index, DataType type) implements Expression {}

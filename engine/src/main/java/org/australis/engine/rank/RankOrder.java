@@ -10,6 +10,8 @@ import org.australis.core.batch.Column;
 import org.australis.core.batch.RowOrder;
 import org.australis.engine.plan.SortKey;
 import org.australis.engine.state.OrderedBits;
+import org.australis.engine.state.RowSelection;
+import org.australis.engine.state.ScratchArrays;
 
 /** The total order of a partition: the ORDER BY terms, in which 0.0 equals -0.0, and then all column values. */
 public final class RankOrder {
@@ -61,7 +63,13 @@ public final class RankOrder {
 
     long[] computePrefixes(Batch batch) {
         long[] prefixes = new long[batch.rowCount()];
-        computePrefixes(batch, IntStream.range(0, prefixes.length).toArray(), prefixes.length, prefixes);
+        RowSelection.forEachBlock(prefixes.length, selection -> {
+try (ScratchArrays scratch = new ScratchArrays(selection.count(), false)) {
+long[] blockPrefixes = scratch.acquireLongs();
+computePrefixes(batch, selection.rows(), selection.count(), blockPrefixes);
+System.arraycopy(blockPrefixes, 0, prefixes, selection.rows()[0], selection.count());
+}
+});
         return prefixes;
     }
 

@@ -10,17 +10,24 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.operator.Operator;
+import org.australis.engine.operator.TableReader;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.KeyTable;
 import org.australis.engine.state.TimeBuckets;
+import org.jspecify.annotations.Nullable;
 
 /** Executes {@link PlanNode.TopN}, with one table for each value of the time column. */
-public final class TopNOperator implements Operator {
+public final class TopNOperator implements Operator, TableReader {
+private final @Nullable TopNPruner pruner;
     private final PlanNode.TopN node;
     private final TimeBuckets<TopNTable> tables;
 
-    public TopNOperator(PlanNode.TopN node) {
+    public TopNOperator(PlanNode.TopN node) { this(node, null); }
+
+/** {@code pruner} is null unless the operator is the last of a scan. */
+public TopNOperator(PlanNode.TopN node, @Nullable TopNPruner pruner) {
+this.pruner = pruner;
         this.node = node;
         RankOrder order = new RankOrder(node.order());
         List<PhysicalType> keyTypes = KeyTable.listTypes(node.input().schema(), node.keys());
@@ -28,8 +35,9 @@ public final class TopNOperator implements Operator {
         tables = new TimeBuckets<>(node.time().index(), 1, () -> new TopNTable(node, schema, order, keyTypes));
     }
 
-    @Override
-    public void accept(int port, Batch batch, Consumer<Batch> output) {
+    @Override public Batch takeRows(Batch tableRows) { return pruner == null ? tableRows : pruner.selectCandidates(tableRows, tables); }
+
+@Override public void accept(int port, Batch batch, Consumer<Batch> output) {
         if (node.limit() > 0) {
             tables.addRows(batch);
         }
@@ -47,7 +55,7 @@ public final class TopNOperator implements Operator {
 
     @Override
     public Operator fork() {
-        TopNOperator copy = new TopNOperator(node);
+        TopNOperator copy = new TopNOperator(node, pruner);
         copy.tables.copyFrom(tables);
         return copy;
     }

@@ -3,6 +3,8 @@ package org.australis.engine.rank;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +12,8 @@ import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.Column;
+import org.australis.core.batch.RowHash;
+import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
 import org.australis.engine.plan.PlanNode;
@@ -19,6 +23,7 @@ import org.australis.engine.state.BucketState;
 import org.australis.engine.state.KeyTable;
 import org.australis.engine.state.RowSelection;
 import org.australis.engine.state.ScratchArrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The best rows of each partition with one value of the time column. A row is rejected if it ranks after its partition's
@@ -44,6 +49,9 @@ final class TopNTable implements BucketState {
     private int[] thresholdRows = {};
 
     private long[] thresholdPrefixes = {};
+
+/** The partitions that have a threshold, by the hash of their keys. Null until it is needed after a compaction. */
+private @Nullable Long2IntMap partitionsByHash;
 
     TopNTable(PlanNode.TopN node, Schema inputSchema, RankOrder order, List<PhysicalType> keyTypes) {
         this.node = node;
@@ -94,7 +102,38 @@ final class TopNTable implements BucketState {
         importState(((TopNTable) source).candidates.build());
     }
 
-    Batch buildResults(long resultTime) {
+    int getPartitionCount() { return partitions.size(); }
+
+/**
+ * Returns a prefix beyond which the partitions of {@code rows} reject every row, or {@code Long.MAX_VALUE}.
+ *
+ * @param keys the key columns that are not constant in this table; the same in every call
+ */
+long findMaxThresholdPrefix(Batch rows, List<Integer> keys, long[] keyHashes) {
+if (partitionsByHash == null) {
+partitionsByHash = new Long2IntOpenHashMap(partitions.size());
+long[] retainedHashes = RowHash.hashKeys(retained, keys);
+for (int partition = 0; partition < partitions.size(); partition++) {
+if (thresholdRows[partition] >= 0) { partitionsByHash.put(retainedHashes[thresholdRows[partition]], partition); }
+}
+}
+long maxPrefix = Long.MIN_VALUE;
+for (int row = 0; row < keyHashes.length; row++) {
+int partition = partitionsByHash.getOrDefault(keyHashes[row], -1);
+if (partition < 0 || !hasEqualKeys(rows, row, thresholdRows[partition], keys)) { return Long.MAX_VALUE; }
+maxPrefix = Math.max(maxPrefix, thresholdPrefixes[partition]);
+}
+return maxPrefix;
+}
+
+private boolean hasEqualKeys(Batch rows, int row, int retainedRow, List<Integer> keys) {
+for (int key : keys) {
+if (RowOrder.compareValues(rows.getColumn(key), row, retained.getColumn(key), retainedRow) != 0) { return false; }
+}
+return true;
+}
+
+Batch buildResults(long resultTime) {
         compactCandidates();
         int rowCount = retained.rowCount();
         List<Column> columns = new ArrayList<>(Arrays.asList(retained.columns()));
@@ -179,7 +218,8 @@ final class TopNTable implements BucketState {
                 candidatePartitions.add(ids[row]);
             }
         }
-        retained = batch.gather(retainedRows, candidatePartitions.size());
+        partitionsByHash = null;
+retained = batch.gather(retainedRows, candidatePartitions.size());
         candidates = new BatchBuilder(batch, rows.length);
         candidates.appendRange(retained, 0, retained.rowCount());
     }

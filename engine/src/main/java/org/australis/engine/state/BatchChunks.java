@@ -4,6 +4,7 @@ import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
@@ -60,7 +61,17 @@ public final class BatchChunks {
         });
     }
 
-    /** Returns an array of {@code rowCount} equal timestamps. */
+    /** Returns the rows whose indexes satisfy {@code predicate}, which is {@code batch} itself if all do. */
+public static Batch filterRows(Batch batch, IntPredicate predicate) {
+int[] rows = new int[batch.rowCount()];
+int count = 0;
+for (int row = 0; row < rows.length; row++) {
+if (predicate.test(row)) { rows[count++] = row; }
+}
+return count == rows.length ? batch : batch.gather(rows, count);
+}
+
+/** Returns an array of {@code rowCount} equal timestamps. */
     public static long[] repeatTime(long time, int rowCount) {
         return Column.Longs.repeatValue(time, rowCount).values();
     }

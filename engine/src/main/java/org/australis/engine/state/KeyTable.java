@@ -44,16 +44,9 @@ public final class KeyTable {
                 .toList();
     }
 
-    /** Makes this empty table share the text of {@code source}, which has the same types. It inserts no key. */
-    public void shareText(KeyTable source) {
-        for (int index = 0; index < codecs.length; index++) {
-            codecs[index].copyFrom(source.codecs[index]);
-        }
-    }
-
-    /** Copies the keys of {@code source}, which has the same types, into this empty table. They keep their ids. */
-    public void copyFrom(KeyTable source) {
-        shareText(source);
+    /** Copies the keys of {@code source}, which has the same types, into this empty table. They keep their ids, and share their text. */
+public void copyFrom(KeyTable source) {
+for (int index = 0; index < codecs.length; index++) { codecs[index].copyFrom(source.codecs[index]); }
         keys.words = source.keys.words.clone();
         keys.capacity = source.keys.capacity;
         keys.size = source.keys.size;

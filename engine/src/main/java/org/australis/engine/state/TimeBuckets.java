@@ -3,6 +3,7 @@ package org.australis.engine.state;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -11,6 +12,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Routes rows to one state per epoch-aligned interval of a time column. Only buckets that have rows exist. */
 public final class TimeBuckets<S extends BucketState> {
@@ -26,7 +28,7 @@ public final class TimeBuckets<S extends BucketState> {
     private final TreeMap<Long, S> buckets = new TreeMap<>();
     private long totalBytes;
 
-    /** Receives a bucket that has been removed. */
+    /** Receives the start of a bucket, and its state or rows. */
     public interface BucketConsumer<S> {
         void accept(long start, S state);
     }
@@ -43,21 +45,25 @@ public final class TimeBuckets<S extends BucketState> {
     }
 
     public void addRows(Batch batch, RowSelection selection) {
-        long[] times = batch.getLongs(timeColumn);
-        long firstStart = alignTime(times[selection.rows()[0]]);
-        if (findRunEnd(times, selection, 0, firstStart) == selection.count()) {
-            addToBucket(firstStart, batch, selection);
+        routeRows(batch.getLongs(timeColumn), width, selection, (start, rows) -> updateBucket(start, state -> state.addRows(batch, rows)));
+}
+
+/** Divides {@code selection} into parts whose {@code times} are in one bucket of {@code width}. */
+public static void routeRows(long[] times, long width, RowSelection selection, BucketConsumer<RowSelection> consumer) {
+        long firstStart = alignTime(times[selection.rows()[0]], width);
+        if (findRunEnd(times, selection, 0, firstStart, width) == selection.count()) {
+            consumer.accept(firstStart, selection);
             return;
         }
         Long2ObjectMap<IntArrayList> rowsByStart = new Long2ObjectLinkedOpenHashMap<>();
         try (ScratchArrays scratch = new ScratchArrays(selection.count(), false)) {
             int[] runRows = scratch.acquireInts();
             for (int first = 0, end; first < selection.count(); first = end) {
-                long start = alignTime(times[selection.rows()[first]]);
-                end = findRunEnd(times, selection, first + 1, start);
+                long start = alignTime(times[selection.rows()[first]], width);
+                end = findRunEnd(times, selection, first + 1, start, width);
                 if (end - first >= MIN_RUN_LENGTH) {
                     System.arraycopy(selection.rows(), first, runRows, 0, end - first);
-                    addToBucket(start, batch, new RowSelection(runRows, end - first));
+                    consumer.accept(start, new RowSelection(runRows, end - first));
                 } else {
                     IntArrayList rows = rowsByStart.computeIfAbsent(start, _ -> new IntArrayList());
                     rows.addElements(rows.size(), selection.rows(), first, end - first);
@@ -66,7 +72,7 @@ public final class TimeBuckets<S extends BucketState> {
         }
         for (Long2ObjectMap.Entry<IntArrayList> entry : rowsByStart.long2ObjectEntrySet()) {
             IntArrayList rows = entry.getValue();
-            addToBucket(entry.getLongKey(), batch, new RowSelection(rows.elements(), rows.size()));
+            consumer.accept(entry.getLongKey(), new RowSelection(rows.elements(), rows.size()));
         }
     }
 
@@ -89,7 +95,12 @@ public final class TimeBuckets<S extends BucketState> {
         }
     }
 
-    /** Copies the buckets of {@code source} into this empty instance. */
+    /** Returns the bucket at {@code start}, which the caller must not resize, or null. */
+public @Nullable S findBucket(long start) { return buckets.get(start); }
+
+
+
+/** Copies the buckets of {@code source} into this empty instance. */
     public void copyFrom(TimeBuckets<S> source) {
         source.buckets.forEach((start, state) -> updateBucket(start, copy -> copy.copyFrom(state)));
     }
@@ -112,12 +123,12 @@ public final class TimeBuckets<S extends BucketState> {
         return totalBytes;
     }
 
-    private long alignTime(long time) {
+    private static long alignTime(long time, long width) {
         return time - Math.floorMod(time, width);
     }
 
     /** Returns the first index of the selection, from {@code first} on, whose row is outside the bucket at {@code start}. */
-    private int findRunEnd(long[] times, RowSelection selection, int first, long start) {
+    private static int findRunEnd(long[] times, RowSelection selection, int first, long start, long width) {
         int[] rows = selection.rows();
         int count = selection.count();
         long last = Timestamps.add(start, width - 1);
@@ -130,9 +141,7 @@ public final class TimeBuckets<S extends BucketState> {
         return count;
     }
 
-    private void addToBucket(long start, Batch batch, RowSelection selection) {
-        updateBucket(start, state -> state.addRows(batch, selection));
-    }
+    
 
     private Batch exportBucket(S state) {
         totalBytes -= state.estimateBytes();
@@ -141,7 +150,8 @@ public final class TimeBuckets<S extends BucketState> {
         return snapshot;
     }
 
-    private void updateBucket(long start, Consumer<S> update) {
+    /** Applies {@code update} to the bucket at {@code start}, which is created if needed. */
+public void updateBucket(long start, Consumer<S> update) {
         S state = buckets.get(start);
         if (state == null) {
             state = stateFactory.get();

@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * and none if it computes no column and its consumer is a {@link SelectionReader}.
  */
 public final class CalcOperator implements StatelessOperator {
-    /** The selection vector and the columns of this many rows stay in the CPU cache between conjuncts. */
-    private static final int BLOCK_ROW_COUNT = ScratchArrays.MAX_ROW_COUNT;
+    
 
     private static final long MAX_COMPUTED_BYTES = 4 << 20;
 
@@ -68,24 +67,12 @@ public final class CalcOperator implements StatelessOperator {
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        int rowCount = batch.rowCount();
+        if (filter == null) { emitAllRows(batch, output); } else {
+filter.selectBlocks(batch, selection -> emitSelectedRows(batch, selection.rows(), selection.count(), output));
+}
+}
 
-        if (filter == null) {
-            emitAllRows(batch, output);
-            return;
-        }
-        try (ScratchArrays scratch = new ScratchArrays(BLOCK_ROW_COUNT, false)) {
-            int[] selectedRows = scratch.acquireInts();
-            for (int from = 0; from < rowCount; from += BLOCK_ROW_COUNT) {
-                int count = filter.selectRows(batch, from, Math.min(rowCount, from + BLOCK_ROW_COUNT), selectedRows);
-                if (count > 0) {
-                    emitSelectedRows(batch, selectedRows, count, output);
-                }
-            }
-        }
-    }
-
-    private void emitAllRows(Batch batch, Consumer<Batch> output) {
+private void emitAllRows(Batch batch, Consumer<Batch> output) {
         try (ScratchArrays scratch = new ScratchArrays(batch.rowCount(), program.isOutputRetained())) {
             Batch result = tryProjectRows(batch.rowCount(), batch.times(), batch.columns(), scratch);
             if (result != null) {

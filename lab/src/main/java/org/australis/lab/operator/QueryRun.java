@@ -45,7 +45,7 @@ final class QueryRun {
         this.query = query;
         this.plan = plan;
         for (int index = 0; index < plan.scans().size(); index++) {
-            scans.add(PipelineCompiler.compile(plan.scans().get(index).root(), options)
+            scans.add(PipelineCompiler.compileScan(plan, index, options)
                     .create());
         }
         for (QueryPlan.Stage stage : plan.stages()) {
