@@ -20,7 +20,8 @@ record OperatorGraph(
         List<List<Edge>> consumersByPort,
         long memoryQuotaBytes,
         long safeStepDuration,
-        StateGrowth stateGrowth, @Nullable List<Integer> inputColumns)
+        StateGrowth stateGrowth,
+        @Nullable List<Integer> inputColumns)
         implements PipelineFactory {
     record Vertex(Supplier<Operator> factory, List<Edge> consumers) {}
 

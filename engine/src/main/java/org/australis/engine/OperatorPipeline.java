@@ -23,8 +23,8 @@ final class OperatorPipeline implements Pipeline {
     /** Covers the state format of every operator. */
     private static final int CHECKPOINT_VERSION = 4;
 
-/** Differs only in the sealed panes, whose reader tells the forms apart. */
-private static final int MIN_CHECKPOINT_VERSION = 3;
+    /** Differs only in the sealed panes, whose reader tells the forms apart. */
+    private static final int MIN_CHECKPOINT_VERSION = 3;
 
     private static final int COLUMN_OVERHEAD_BYTES = 48;
 
@@ -132,11 +132,11 @@ private static final int MIN_CHECKPOINT_VERSION = 3;
             // New rows and their indexes replace shared ones.
             sharedBytes -= sharedBytes > 0 ? 2 * batch.estimateBytes() : 0;
             Batch rows = batch;
-if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
-rows = reader.takeRows(batch);
-checkMemoryQuota();
-}
-deliverBatch(rows, graph.consumersByPort().get(port));
+            if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
+                rows = reader.takeRows(batch);
+                checkMemoryQuota();
+            }
+            deliverBatch(rows, graph.consumersByPort().get(port));
         }
     }
 
@@ -164,7 +164,7 @@ deliverBatch(rows, graph.consumersByPort().get(port));
     @Override
     public @Nullable Chunk runStep(List<PortBatch> input, long from, long limit, boolean allowsLargeOutput) {
         List<PortBatch> readInput = omitUnreadColumns(input);
-boolean canOverflow =
+        boolean canOverflow =
                 Timestamps.add(from, graph.safeStepDuration()) < limit || isLargeInput(readInput, from, limit);
         if (!allowsLargeOutput
                 && needsLargeCopies(readInput, canOverflow, graph.stateGrowth().canEmitTable(from, limit))) {
@@ -206,16 +206,20 @@ boolean canOverflow =
     }
 
     private List<PortBatch> omitUnreadColumns(List<PortBatch> input) {
-List<Integer> columns = graph.inputColumns();
-if (columns == null) { return input; }
-List<PortBatch> result = new ArrayList<>(input.size());
-for (PortBatch batch : input) {
-if (!batch.rows().isEmpty()) { result.add(new PortBatch(batch.port(), batch.rows().selectColumns(columns))); }
-}
-return result;
-}
+        List<Integer> columns = graph.inputColumns();
+        if (columns == null) {
+            return input;
+        }
+        List<PortBatch> result = new ArrayList<>(input.size());
+        for (PortBatch batch : input) {
+            if (!batch.rows().isEmpty()) {
+                result.add(new PortBatch(batch.port(), batch.rows().selectColumns(columns)));
+            }
+        }
+        return result;
+    }
 
-/** Operators copy their input into their state. A fork, or the output of a whole table, copies the state. */
+    /** Operators copy their input into their state. A fork, or the output of a whole table, copies the state. */
     private boolean needsLargeCopies(List<PortBatch> input, boolean needsFork, boolean canEmitTable) {
         long limitBytes = graph.memoryQuotaBytes() / 4;
         return PortBatch.estimateTotalBytes(input) > limitBytes
@@ -337,7 +341,8 @@ return result;
     void readCheckpoint(WireReader reader) {
         long version = reader.readVarLong();
         if (version < MIN_CHECKPOINT_VERSION || version > CHECKPOINT_VERSION) {
-            throw reader.createError("pipeline checkpoint has version " + version + "; expected " + MIN_CHECKPOINT_VERSION + " to " + CHECKPOINT_VERSION);
+            throw reader.createError("pipeline checkpoint has version " + version + "; expected "
+                    + MIN_CHECKPOINT_VERSION + " to " + CHECKPOINT_VERSION);
         }
         long operatorCount = reader.readVarLong();
         if (operatorCount != operators.length) {

@@ -42,9 +42,9 @@ public final class PipelineCompiler {
     private final Set<PlanNode> retainedNodes = new HashSet<>();
 
     /** The operators that replace the plain ones of some nodes. */
-private final Map<PlanNode, Supplier<Operator>> specializedOperators = new HashMap<>();
+    private final Map<PlanNode, Supplier<Operator>> specializedOperators = new HashMap<>();
 
-private PipelineCompiler(PipelineOptions options) {
+    private PipelineCompiler(PipelineOptions options) {
         this.options = options;
     }
 
@@ -55,35 +55,43 @@ private PipelineCompiler(PipelineOptions options) {
      */
     public static PipelineFactory compile(PlanNode root, PipelineOptions options) {
         return new PipelineCompiler(options).buildGraph(root, null);
-}
+    }
 
-/**
- * Compiles a scan of which one pipeline reads all the rows that its stage depends on. It may omit output that the stage would reject,
- * and shares work with the other scans that get the same instances of batches. It throws as {@link #compile} does.
- */
-public static PipelineFactory compileScan(QueryPlan plan, int scanIndex, PipelineOptions options) {
-PlanNode root = plan.scans().get(scanIndex).root();
-PipelineCompiler compiler = new PipelineCompiler(options);
-if (root instanceof PlanNode.TopN topN) {
-TopNPruner pruner = TopNPruner.tryCreate(topN);
-compiler.specializedOperators.put(root, () -> new TopNOperator(topN, pruner));
-} else if (root instanceof PlanNode.WindowAggregate partial) {
-SharedAggregation sharedAggregation = SharedAggregation.tryCreate(partial);
-Supplier<WindowAggregateOperator> factory = () -> new WindowAggregateOperator(partial, options.queryStart(), sharedAggregation);
-GroupCondition condition = GroupCondition.deriveCondition(plan, scanIndex);
-compiler.specializedOperators.put(root, condition == null ? factory::get
-   : DeferredAggregateOperator.compile(partial, condition, options.memoryQuotaBytes() / 4, factory));
-}
-return compiler.buildGraph(root, ScanSelections.listColumns(root));
-}
+    /**
+     * Compiles a scan of which one pipeline reads all the rows that its stage depends on. It may omit output that the stage would reject,
+     * and shares work with the other scans that get the same instances of batches. It throws as {@link #compile} does.
+     */
+    public static PipelineFactory compileScan(QueryPlan plan, int scanIndex, PipelineOptions options) {
+        PlanNode root = plan.scans().get(scanIndex).root();
+        PipelineCompiler compiler = new PipelineCompiler(options);
+        if (root instanceof PlanNode.TopN topN) {
+            TopNPruner pruner = TopNPruner.tryCreate(topN);
+            compiler.specializedOperators.put(root, () -> new TopNOperator(topN, pruner));
+        } else if (root instanceof PlanNode.WindowAggregate partial) {
+            SharedAggregation sharedAggregation = SharedAggregation.tryCreate(partial);
+            Supplier<WindowAggregateOperator> factory =
+                    () -> new WindowAggregateOperator(partial, options.queryStart(), sharedAggregation);
+            GroupCondition condition = GroupCondition.deriveCondition(plan, scanIndex);
+            compiler.specializedOperators.put(
+                    root,
+                    condition == null
+                            ? factory::get
+                            : DeferredAggregateOperator.compile(
+                                    partial, condition, options.memoryQuotaBytes() / 4, factory));
+        }
+        return compiler.buildGraph(root, ScanSelections.listColumns(root));
+    }
 
-private OperatorGraph buildGraph(PlanNode root, @Nullable List<Integer> inputColumns) {
-markRetainedNodes(root, true);
-compileNode(root).add(OperatorGraph.Edge.OUTPUT);
-return new OperatorGraph(vertices, consumersByPort,
+    private OperatorGraph buildGraph(PlanNode root, @Nullable List<Integer> inputColumns) {
+        markRetainedNodes(root, true);
+        compileNode(root).add(OperatorGraph.Edge.OUTPUT);
+        return new OperatorGraph(
+                vertices,
+                consumersByPort,
                 options.memoryQuotaBytes(),
                 OutputExpansion.findSafeStepDuration(root),
-                StateGrowth.analyzePlan(root), inputColumns);
+                StateGrowth.analyzePlan(root),
+                inputColumns);
     }
 
     private void markRetainedNodes(PlanNode node, boolean isOutputRetained) {
@@ -124,8 +132,10 @@ return new OperatorGraph(vertices, consumersByPort,
 
     private Supplier<Operator> compileOperator(PlanNode node) {
         Supplier<Operator> specialized = specializedOperators.get(node);
-if (specialized != null) { return specialized; }
-long queryStart = options.queryStart();
+        if (specialized != null) {
+            return specialized;
+        }
+        long queryStart = options.queryStart();
         boolean isOutputRetained = retainedNodes.contains(node);
         return switch (node) {
             case PlanNode.Calc calc -> CalcOperator.compile(calc, isOutputRetained);

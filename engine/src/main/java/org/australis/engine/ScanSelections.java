@@ -23,21 +23,28 @@ public final class ScanSelections {
      */
     public static Selection deriveSelection(QueryPlan.Scan scan) {
         RangeFilter filter = RangeFilter.ALL_ROWS;
-for (PlanNode node = scan.root(); !node.inputs().isEmpty(); node = node.inputs().getFirst()) {
-            
+        for (PlanNode node = scan.root();
+                !node.inputs().isEmpty();
+                node = node.inputs().getFirst()) {
+
             if (node instanceof PlanNode.Calc calc && calc.predicate() != null && passesTableRows(calc.input())) {
                 filter = CompiledCondition.deriveRangeFilter(
                         calc.predicate(), scan.findTableSchema().size());
             }
         }
-        return new Selection(null, listColumns(scan.root()), filter); }
+        return new Selection(null, listColumns(scan.root()), filter);
+    }
 
-/** Returns the columns of the table that a scan reads, in ascending order. */
-static List<Integer> listColumns(PlanNode scanRoot) {
-BitSet columns = selectAllColumns(scanRoot.schema());
-for (PlanNode node = scanRoot; !node.inputs().isEmpty(); node = node.inputs().getFirst()) { columns = findInputColumns(node, columns); }
-return columns.stream().boxed().toList();
-}
+    /** Returns the columns of the table that a scan reads, in ascending order. */
+    static List<Integer> listColumns(PlanNode scanRoot) {
+        BitSet columns = selectAllColumns(scanRoot.schema());
+        for (PlanNode node = scanRoot;
+                !node.inputs().isEmpty();
+                node = node.inputs().getFirst()) {
+            columns = findInputColumns(node, columns);
+        }
+        return columns.stream().boxed().toList();
+    }
 
     /** Returns whether the output rows start with the table's columns, and no expression was evaluated on them. */
     private static boolean passesTableRows(PlanNode node) {
@@ -78,7 +85,9 @@ return columns.stream().boxed().toList();
     }
 
     private static void addReferences(@Nullable Expression expression, BitSet columns) {
-        if (expression != null) { expression.streamColumns().forEach(columns::set); }
+        if (expression != null) {
+            expression.streamColumns().forEach(columns::set);
+        }
     }
 
     private static BitSet selectAllColumns(Schema schema) {

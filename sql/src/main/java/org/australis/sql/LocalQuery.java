@@ -31,8 +31,8 @@ public final class LocalQuery {
         scanStarts = IntStream.range(0, plan.scans().size())
                 .mapToLong(scan -> plan.computeInputStart(new QueryPlan.StageInput(true, scan), options.queryStart()))
                 .toArray();
-        for (QueryPlan.Scan scan : plan.scans()) {
-            scans.add(PipelineCompiler.compile(scan.root(), options).create());
+        for (int index = 0; index < plan.scans().size(); index++) {
+            scans.add(PipelineCompiler.compileScan(plan, index, options).create());
         }
         for (QueryPlan.Stage stage : plan.stages()) {
             PipelineFactory factory = PipelineCompiler.compile(stage.root(), options);

@@ -41,9 +41,11 @@ class SharedScanTest {
     private static final int QUERY_COUNT = 8;
     private static final PipelineOptions OPTIONS = new PipelineOptions(Timestamps.BEGINNING, Map.of(), 60 << 20);
     private static final Pattern CHOICE = Pattern.compile("\\{([^{}]*)}");
-    private static final String FILTER = " WHERE {x < {7|8|8.5|9|20}|x > {-3|-1|0}|x BETWEEN {-2|-1|5} AND {6|9}|beam <> {0|1}|x <= 9 AND site > 0|TRUE} ";
+    private static final String FILTER =
+            " WHERE {x < {7|8|8.5|9|20}|x > {-3|-1|0}|x BETWEEN {-2|-1|5} AND {6|9}|beam <> {0|1}|x <= 9 AND site > 0|TRUE} ";
     private static final String TUMBLE = " FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '{1|1|2|4}' SECOND))";
-    private static final String HOP = " FROM TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '{2|3|8}' SECOND))";
+    private static final String HOP =
+            " FROM TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '{2|3|8}' SECOND))";
     private static final String GROUP_BY = "GROUP BY window_start, window_end, ";
     private static final Batch FEW_ROWS = generateRows(12);
     private static final Batch MANY_ROWS = generateRows(400);
@@ -58,7 +60,8 @@ class SharedScanTest {
         QueryRun(QueryPlan plan, PipelineFactory scanFactory) {
             this.scanFactory = scanFactory;
             scan = scanFactory.create();
-            stage = PipelineCompiler.compile(plan.stages().getFirst().root(), OPTIONS).create();
+            stage = PipelineCompiler.compile(plan.stages().getFirst().root(), OPTIONS)
+                    .create();
         }
 
         void runStep(List<Batch> batches, long boundary) {
@@ -79,21 +82,26 @@ class SharedScanTest {
         }
 
         List<Long> summarizeResult() {
-            return List.of(RowHash.computeDigest(Batch.concatenate(outputs)), scan.getErrorCount(), stage.getErrorCount());
+            return List.of(
+                    RowHash.computeDigest(Batch.concatenate(outputs)), scan.getErrorCount(), stage.getErrorCount());
         }
     }
 
     static List<String> listTemplates() {
         return List.of(
-                "SELECT window_end, k, COUNT(*), AVG(x), SUM(beam), MAX(x)" + HOP + FILTER + GROUP_BY + "k HAVING MAX(x) > {5|8|9.5}",
-                "SELECT window_end, k, site, beam, COUNT(x), MIN(tag), SUM(x)" + HOP + FILTER + GROUP_BY + "k, site, beam HAVING MIN(x) < {-1.8|0}",
+                "SELECT window_end, k, COUNT(*), AVG(x), SUM(beam), MAX(x)" + HOP + FILTER + GROUP_BY
+                        + "k HAVING MAX(x) > {5|8|9.5}",
+                "SELECT window_end, k, site, beam, COUNT(x), MIN(tag), SUM(x)" + HOP + FILTER + GROUP_BY
+                        + "k, site, beam HAVING MIN(x) < {-1.8|0}",
                 "SELECT window_end, site, COUNT(DISTINCT k), VAR_POP(x), MIN(ts)" + TUMBLE + FILTER + GROUP_BY + "site",
                 "SELECT window_end, k, site, COUNT(DISTINCT beam), SUM(x)" + TUMBLE + FILTER + GROUP_BY
                         + "k, site HAVING COUNT(DISTINCT beam) >= {1|3} AND {MAX(x) > {5|8.5|9.5}|-1 >= MIN(x)|MAX(beam) > 3 OR MIN(x) < -1.9}",
-                "SELECT window_end, k, site, x, COUNT(*)" + TUMBLE + FILTER + GROUP_BY + "k, site, x HAVING MAX(beam) >= {3|4}",
+                "SELECT window_end, k, site, x, COUNT(*)" + TUMBLE + FILTER + GROUP_BY
+                        + "k, site, x HAVING MAX(beam) >= {3|4}",
                 "SELECT window_end, tag, 6 / beam, x, COUNT(*)" + TUMBLE + FILTER + GROUP_BY
                         + "tag, 6 / beam, x HAVING {COUNT(*) > 1|3 <= COUNT(k)|COUNT(*) < 2} {OR|AND} {MAX(site) > 3|MIN(k) < 1|1 / MIN(k) > 0}",
-                "SELECT window_end, k, COUNT(*)" + TUMBLE + FILTER + "AND {4|8} / beam > 1 " + GROUP_BY + "k HAVING COUNT(*) > {5|200}",
+                "SELECT window_end, k, COUNT(*)" + TUMBLE + FILTER + "AND {4|8} / beam > 1 " + GROUP_BY
+                        + "k HAVING COUNT(*) > {5|200}",
                 "SELECT window_end, ts, k, x" + TUMBLE + FILTER + "QUALIFY {ROW_NUMBER|RANK|DENSE_RANK}() OVER "
                         + "(PARTITION BY {window_start, window_end|window_end}{|, k|, tag, site} ORDER BY x {DESC|DESC|ASC|DESC NULLS FIRST}, ts, k) <= {1|3|10}");
     }
@@ -106,7 +114,9 @@ class SharedScanTest {
         try (DuckDbOracle oracle = new DuckDbOracle(tables)) {
             for (int seed = 0; seed < SEED_COUNT; seed++) {
                 SplittableRandom random = new SplittableRandom(seed);
-                List<String> selects = Stream.generate(() -> expandChoices(template, random)).limit(QUERY_COUNT).toList();
+                List<String> selects = Stream.generate(() -> expandChoices(template, random))
+                        .limit(QUERY_COUNT)
+                        .toList();
                 List<QueryPlan> plans = Lists.map(selects, TestTables::planQuery);
                 verifySharedRuns(selects, plans, MANY_ROWS, random);
                 List<Batch> results = verifySharedRuns(selects, plans, FEW_ROWS, random);
@@ -115,7 +125,8 @@ class SharedScanTest {
                 for (int index = 0; index < QUERY_COUNT; index++) {
                     assertThat(DuckDbOracle.formatRows(plans.get(index).schema(), results.get(index)))
                             .as(selects.get(index))
-                            .isEqualTo(oracle.evaluateQuery(selects.get(index).replaceAll("/ (beam|MIN\\(k\\))", "/ NULLIF($1, 0)")));
+                            .isEqualTo(oracle.evaluateQuery(
+                                    selects.get(index).replaceAll("/ (beam|MIN\\(k\\))", "/ NULLIF($1, 0)")));
                 }
             }
         }
@@ -127,14 +138,18 @@ class SharedScanTest {
                 SELECT ts, x, k, COUNT(*) FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '8' SECOND))
                 WHERE site < 3 GROUP BY window_start, window_end, ts, x, k HAVING MAX(beam) > 9""");
         Batch rows = MANY_ROWS.slice(0, 4 * Timestamps.SECOND);
-        List<Pipeline> scans = Stream.generate(() -> PipelineCompiler.compileScan(plan, 0, OPTIONS).create()).limit(20).toList();
+        List<Pipeline> scans = Stream.generate(
+                        () -> PipelineCompiler.compileScan(plan, 0, OPTIONS).create())
+                .limit(20)
+                .toList();
         scans.getFirst().accept(0, rows);
         long unsharedBytes = scans.getFirst().estimateStateBytes();
 
         scans.stream().skip(1).forEach(scan -> scan.accept(0, rows));
         scans.forEach(scan -> scan.advance(4 * Timestamps.SECOND));
 
-        assertThat(scans.stream().mapToLong(Pipeline::estimateStateBytes).sum()).isBetween(unsharedBytes, 3 * unsharedBytes);
+        assertThat(scans.stream().mapToLong(Pipeline::estimateStateBytes).sum())
+                .isBetween(unsharedBytes, 3 * unsharedBytes);
         assertThat(scans).allMatch(scan -> scan.advance(Timestamps.END).isEmpty());
     }
 
@@ -155,7 +170,8 @@ class SharedScanTest {
     void aggregatesReadOnlyTheRowsOutsideTheirCommonFilter() {
         List<TableReader> aggregates = new ArrayList<>();
         for (String filter : List.of("x < -1", "x < 9", "x < 8.5", "x < 8")) {
-            PlanNode.WindowAggregate node = (PlanNode.WindowAggregate) planScan("SELECT k, SUM(x)" + HOP + " WHERE " + filter + " " + GROUP_BY + "k");
+            PlanNode.WindowAggregate node = (PlanNode.WindowAggregate)
+                    planScan("SELECT k, SUM(x)" + HOP + " WHERE " + filter + " " + GROUP_BY + "k");
             aggregates.add(new WindowAggregateOperator(node, Timestamps.BEGINNING, SharedAggregation.tryCreate(node)));
         }
         Batch firstRows = MANY_ROWS.slice(0, Timestamps.SECOND);
@@ -184,8 +200,10 @@ class SharedScanTest {
     }
 
     /** Runs the plans in a random order or concurrently, beside other instances that start, stop and fail. Returns their results. */
-    private static List<Batch> verifySharedRuns(List<String> selects, List<QueryPlan> plans, Batch rows, SplittableRandom random) {
-        List<QueryRun> runs = Lists.map(plans, plan -> new QueryRun(plan, PipelineCompiler.compileScan(plan, 0, OPTIONS)));
+    private static List<Batch> verifySharedRuns(
+            List<String> selects, List<QueryPlan> plans, Batch rows, SplittableRandom random) {
+        List<QueryRun> runs =
+                Lists.map(plans, plan -> new QueryRun(plan, PipelineCompiler.compileScan(plan, 0, OPTIONS)));
         long from = Timestamps.BEGINNING;
         for (long boundary : drawBoundaries(random)) {
             Batch stepRows = rows.slice(from, boundary);
@@ -205,7 +223,8 @@ class SharedScanTest {
         }
         for (int index = 0; index < plans.size(); index++) {
             QueryPlan plan = plans.get(index);
-            QueryRun unshared = new QueryRun(plan, PipelineCompiler.compile(plan.scans().getFirst().root(), OPTIONS));
+            QueryRun unshared = new QueryRun(
+                    plan, PipelineCompiler.compile(plan.scans().getFirst().root(), OPTIONS));
             unshared.runStep(List.of(rows), Timestamps.END);
             assertThat(runs.get(index).summarizeResult()).as(selects.get(index)).isEqualTo(unshared.summarizeResult());
         }
@@ -213,7 +232,8 @@ class SharedScanTest {
     }
 
     private static void runFailingScan(QueryPlan plan, List<Batch> batches) {
-        Pipeline scan = PipelineCompiler.compileScan(plan, 0, new PipelineOptions(Timestamps.BEGINNING, Map.of(), 1)).create();
+        Pipeline scan = PipelineCompiler.compileScan(plan, 0, new PipelineOptions(Timestamps.BEGINNING, Map.of(), 1))
+                .create();
         try {
             batches.forEach(batch -> scan.accept(0, batch));
             assertThat(scan.estimateStateBytes()).isZero();
@@ -225,13 +245,19 @@ class SharedScanTest {
     private static Set<Long> drawBoundaries(SplittableRandom random) {
         Set<Long> boundaries = new TreeSet<>(List.of(Timestamps.END));
         for (int second = 1; second < 10; second++) {
-            boundaries.add(random.nextInt(4) == 0 ? TestTables.drawTime(random, 1) : TestTables.FIRST_TIME + second * Timestamps.SECOND);
+            boundaries.add(
+                    random.nextInt(4) == 0
+                            ? TestTables.drawTime(random, 1)
+                            : TestTables.FIRST_TIME + second * Timestamps.SECOND);
         }
         return boundaries;
     }
 
     private static PlanNode planScan(String template) {
-        return TestTables.planQuery(expandChoices(template, new SplittableRandom(0))).scans().getFirst().root();
+        return TestTables.planQuery(expandChoices(template, new SplittableRandom(0)))
+                .scans()
+                .getFirst()
+                .root();
     }
 
     /** Replaces each {@code {a|b}} with one of its alternatives. */
@@ -244,6 +270,8 @@ class SharedScanTest {
     }
 
     private static Batch generateRows(int seedCount) {
-        return Batch.concatenate(IntStream.range(0, seedCount).mapToObj(seed -> TestTables.generateRows(seed).get("a")).toList());
+        return Batch.concatenate(IntStream.range(0, seedCount)
+                .mapToObj(seed -> TestTables.generateRows(seed).get("a"))
+                .toList());
     }
 }

@@ -44,13 +44,15 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
     }
 
     /** Returns the columns at {@code indexes}, without copying values. */
-public Batch selectColumns(List<Integer> indexes) {
-Column[] result = new Column[indexes.size()];
-for (int index = 0; index < result.length; index++) { result[index] = columns[indexes.get(index)]; }
-return new Batch(rowCount, times, result);
-}
+    public Batch selectColumns(List<Integer> indexes) {
+        Column[] result = new Column[indexes.size()];
+        for (int index = 0; index < result.length; index++) {
+            result[index] = columns[indexes.get(index)];
+        }
+        return new Batch(rowCount, times, result);
+    }
 
-/** Returns the rows {@code rows[0..count)}, in that order. */
+    /** Returns the rows {@code rows[0..count)}, in that order. */
     public Batch gather(int[] rows, int count) {
         Column[] result = new Column[columns.length];
         for (int index = 0; index < result.length; index++) {

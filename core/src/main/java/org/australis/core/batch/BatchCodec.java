@@ -55,46 +55,52 @@ public final class BatchCodec {
     }
 
     /**
- * Decodes the rows {@code rows[0..count)} of a non-empty result of {@link #encode}. It reads no other row of a column that has neither
- * NULLs nor non-empty byte strings.
- */
-public static Batch decodeRows(byte[] bytes, int[] rows, int count) {
-WireReader reader = new WireReader(bytes);
-int rowCount = reader.readCount(MAX_ROW_COUNT);
-Column[] columns = new Column[readColumnCount(reader, rowCount, MAX_COLUMN_COUNT)];
-for (int index = 0; index < columns.length; index++) {
-columns[index] = gatherColumn(reader, decodeType(reader, reader.readByte()), rowCount, rows, count);
-}
-int timeColumn = reader.readCount(columns.length) - 1;
-return new Batch(count, timeColumn < 0 ? PackedIntegers.gatherLongs(reader, rowCount, rows, count) : ((Column.Longs) columns[timeColumn]).values(), columns);
-}
+     * Decodes the rows {@code rows[0..count)} of a non-empty result of {@link #encode}. It reads no other row of a column that has neither
+     * NULLs nor non-empty byte strings.
+     */
+    public static Batch decodeRows(byte[] bytes, int[] rows, int count) {
+        WireReader reader = new WireReader(bytes);
+        int rowCount = reader.readCount(MAX_ROW_COUNT);
+        Column[] columns = new Column[readColumnCount(reader, rowCount, MAX_COLUMN_COUNT)];
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = gatherColumn(reader, decodeType(reader, reader.readByte()), rowCount, rows, count);
+        }
+        int timeColumn = reader.readCount(columns.length) - 1;
+        return new Batch(
+                count,
+                timeColumn < 0
+                        ? PackedIntegers.gatherLongs(reader, rowCount, rows, count)
+                        : ((Column.Longs) columns[timeColumn]).values(),
+                columns);
+    }
 
-private static Column gatherColumn(WireReader reader, PhysicalType type, int rowCount, int[] rows, int count) {
-WireReader header = reader.duplicate();
-if (header.readBoolean() || (type == PhysicalType.BYTES && PackedIntegers.sumInts(header, rowCount) > 0)) {
-return readColumn(reader, type, rowCount).gather(rows, count);
-}
-reader.readBoolean();
-long[] values = type == PhysicalType.DOUBLE
-        ? PackedIntegers.gatherOffsets(reader.readView((long) rowCount * Double.BYTES), Double.BYTES, 0, rows, count)
-        : PackedIntegers.gatherLongs(reader, rowCount, rows, count);
-return switch (type) {
-case INT -> {
-int[] ints = new int[count];
-Arrays.setAll(ints, index -> (int) values[index]);
-yield new Column.Ints(ints, null);
-}
-case LONG -> new Column.Longs(values, null);
-case DOUBLE -> {
-double[] doubles = new double[count];
-Arrays.setAll(doubles, index -> Double.longBitsToDouble(values[index]));
-yield new Column.Doubles(doubles, null);
-}
-case BYTES -> new Column.Bytes(new int[count + 1], new byte[0], null);
-};
-}
+    private static Column gatherColumn(WireReader reader, PhysicalType type, int rowCount, int[] rows, int count) {
+        WireReader header = reader.duplicate();
+        if (header.readBoolean() || (type == PhysicalType.BYTES && PackedIntegers.sumInts(header, rowCount) > 0)) {
+            return readColumn(reader, type, rowCount).gather(rows, count);
+        }
+        reader.readBoolean();
+        long[] values = type == PhysicalType.DOUBLE
+                ? PackedIntegers.gatherOffsets(
+                        reader.readView((long) rowCount * Double.BYTES), Double.BYTES, 0, rows, count)
+                : PackedIntegers.gatherLongs(reader, rowCount, rows, count);
+        return switch (type) {
+            case INT -> {
+                int[] ints = new int[count];
+                Arrays.setAll(ints, index -> (int) values[index]);
+                yield new Column.Ints(ints, null);
+            }
+            case LONG -> new Column.Longs(values, null);
+            case DOUBLE -> {
+                double[] doubles = new double[count];
+                Arrays.setAll(doubles, index -> Double.longBitsToDouble(values[index]));
+                yield new Column.Doubles(doubles, null);
+            }
+            case BYTES -> new Column.Bytes(new int[count + 1], new byte[0], null);
+        };
+    }
 
-/** Writes a batch, or throws LIMIT_EXCEEDED if it is too large to be read again. */
+    /** Writes a batch, or throws LIMIT_EXCEEDED if it is too large to be read again. */
     public static void write(WireWriter writer, Batch batch) {
         writeBatch(writer, requireColumnLimit(batch), false);
     }

@@ -104,29 +104,30 @@ final class PackedIntegers {
     }
 
     /** Consumes {@code valueCount} integers of either type, and returns those at {@code indexes[0..count)}. */
-static long[] gatherLongs(WireReader reader, int valueCount, int[] indexes, int count) {
-long base = reader.readLong();
-int width = readWidth(reader, Long.BYTES);
-return gatherOffsets(reader.readView((long) valueCount * width), width, width == Long.BYTES ? 0 : base, indexes, count);
-}
+    static long[] gatherLongs(WireReader reader, int valueCount, int[] indexes, int count) {
+        long base = reader.readLong();
+        int width = readWidth(reader, Long.BYTES);
+        return gatherOffsets(
+                reader.readView((long) valueCount * width), width, width == Long.BYTES ? 0 : base, indexes, count);
+    }
 
-/** Returns {@code base} plus each of the little-endian elements of {@code width} bytes at {@code indexes[0..count)}. */
-static long[] gatherOffsets(ByteBuffer view, int width, long base, int[] indexes, int count) {
-byte[] bytes = view.array();
-int start = view.arrayOffset();
-long[] values = new long[count];
-for (int index = 0; index < count; index++) {
-int first = start + indexes[index] * width;
-long offset = 0;
-for (int position = first + width - 1; position >= first; position--) {
-offset = offset << Byte.SIZE | (bytes[position] & 0xFF);
-}
-values[index] = base + offset;
-}
-return values;
-}
+    /** Returns {@code base} plus each of the little-endian elements of {@code width} bytes at {@code indexes[0..count)}. */
+    static long[] gatherOffsets(ByteBuffer view, int width, long base, int[] indexes, int count) {
+        byte[] bytes = view.array();
+        int start = view.arrayOffset();
+        long[] values = new long[count];
+        for (int index = 0; index < count; index++) {
+            int first = start + indexes[index] * width;
+            long offset = 0;
+            for (int position = first + width - 1; position >= first; position--) {
+                offset = offset << Byte.SIZE | (bytes[position] & 0xFF);
+            }
+            values[index] = base + offset;
+        }
+        return values;
+    }
 
-static void skipValues(WireReader reader, int count, int maxWidth) {
+    static void skipValues(WireReader reader, int count, int maxWidth) {
         reader.readLong();
         reader.readView((long) count * readWidth(reader, maxWidth));
     }

@@ -374,9 +374,11 @@ public final class DeployedQuery {
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
-            return PipelineCompiler.compile(
-                    getStep(step).root(),
-                    new PipelineOptions(entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes()));
+            PipelineOptions options =
+                    new PipelineOptions(entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes());
+            return step.scan() && entry.plan().hasSingleFragment()
+                    ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
+                    : PipelineCompiler.compile(getStep(step).root(), options);
         } catch (StackOverflowError | LinkageError error) {
             throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
         }

@@ -23,9 +23,9 @@ interface Accumulator {
     List<Column> exportStates(int groupCount);
 
     /** Copies {@code source}, which has the same class and is not modified, into this empty accumulator. */
-void copyFrom(Accumulator source);
+    void copyFrom(Accumulator source);
 
-long estimateBytes();
+    long estimateBytes();
 
     static Accumulator create(PartialAggregateLayout.State state) {
         PhysicalType type = state.argumentType();

@@ -26,7 +26,9 @@ record Aggregation(
         List<AggregateCall> calls,
         List<State> states,
         List<Integer> stateKeys,
-        int[] firstStateColumns, List<int[]> statesByCall, int[] inputColumns,
+        int[] firstStateColumns,
+        List<int[]> statesByCall,
+        int[] inputColumns,
         boolean hasFixedWidthInput,
         boolean inputIsPartial) {
 
@@ -58,18 +60,26 @@ record Aggregation(
                 calls,
                 states,
                 stateKeys,
-                firstStateColumns, calls.stream().map(call -> PartialAggregateLayout.listCallStates(call).stream().mapToInt(states::indexOf).toArray()).toList(), inputColumns,
+                firstStateColumns,
+                calls.stream()
+                        .map(call -> PartialAggregateLayout.listCallStates(call).stream()
+                                .mapToInt(states::indexOf)
+                                .toArray())
+                        .toList(),
+                inputColumns,
                 IntStream.of(inputColumns)
                         .noneMatch(column ->
                                 !inputIsPartial && input.getType(column).physicalType() == PhysicalType.BYTES),
                 inputIsPartial);
     }
 
-/** Returns the column of a state batch that is NULL unless the group has a value beyond an {@link AggregateCall#cutoff}, or -1. */
-int findCutoffColumn() {
-for (int index = 0; index < states.size(); index++) {
-if (states.get(index).cutoff() != null) { return firstStateColumns[index]; }
-}
-return -1;
-}
+    /** Returns the column of a state batch that is NULL unless the group has a value beyond an {@link AggregateCall#cutoff}, or -1. */
+    int findCutoffColumn() {
+        for (int index = 0; index < states.size(); index++) {
+            if (states.get(index).cutoff() != null) {
+                return firstStateColumns[index];
+            }
+        }
+        return -1;
+    }
 }

@@ -7,9 +7,6 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.engine.plan.AggregateCall;
-import org.australis.engine.plan.PartialAggregateLayout;
-import org.australis.engine.plan.PartialAggregateLayout.State;
-import org.australis.engine.plan.PartialAggregateLayout.StateKind;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.BucketState;
 import org.australis.engine.state.KeyTable;
@@ -71,13 +68,14 @@ final class AggregationTable implements BucketState {
         }
     }
 
-    
     @Override
     public void copyFrom(BucketState source) {
         AggregationTable table = (AggregationTable) source;
         groups.copyFrom(table.groups);
-capacity = table.capacity;
-for (int index = 0; index < accumulators.length; index++) { accumulators[index].copyFrom(table.accumulators[index]); }
+        capacity = table.capacity;
+        for (int index = 0; index < accumulators.length; index++) {
+            accumulators[index].copyFrom(table.accumulators[index]);
+        }
     }
 
     @Override
@@ -91,7 +89,7 @@ for (int index = 0; index < accumulators.length; index++) { accumulators[index].
     }
 
     Batch buildStates(long paneStart, long resultTime) {
-        
+
         List<Column> columns = buildKeyColumns(paneStart);
         for (Accumulator accumulator : accumulators) {
             columns.addAll(accumulator.exportStates(groups.size()));
@@ -103,7 +101,9 @@ for (int index = 0; index < accumulators.length; index++) { accumulators[index].
     Batch buildResults(long resultTime, long... windowBounds) {
         List<Column> columns = buildKeyColumns(windowBounds);
         long textBytes = 0;
-        for (int index = 0; index < aggregation.calls().size(); index++) { columns.add(buildResultColumn(aggregation.calls().get(index), aggregation.statesByCall().get(index)));
+        for (int index = 0; index < aggregation.calls().size(); index++) {
+            columns.add(buildResultColumn(
+                    aggregation.calls().get(index), aggregation.statesByCall().get(index)));
             if (columns.getLast() instanceof Column.Bytes text) {
                 textBytes += text.offsets()[groups.size()];
                 ResultTextLimit.checkSize(textBytes);
@@ -146,7 +146,8 @@ for (int index = 0; index < accumulators.length; index++) { accumulators[index].
                 groups.size(), BatchChunks.repeatTime(resultTime, groups.size()), columns.toArray(Column[]::new));
     }
 
-    private Column buildResultColumn(AggregateCall call, int[] states) { return switch (accumulators[states[0]]) {
+    private Column buildResultColumn(AggregateCall call, int[] states) {
+        return switch (accumulators[states[0]]) {
             case CountAccumulator rowCounts -> buildTotalColumn(call, states, rowCounts);
             case DistinctAccumulator distinctValues -> buildDistinctColumn(call, distinctValues);
             case FirstValueAccumulator firstValues -> firstValues.buildResults(call, groups.size());
@@ -162,10 +163,7 @@ for (int index = 0; index < accumulators.length; index++) { accumulators[index].
         }
         return call.kind() == AggregateCall.Kind.COUNT
                 ? new Column.Longs(valueCounts, null)
-                : buildSumColumn(
-                        call,
-                        (SumAccumulator) accumulators[states[2]],
-                        valueCounts);
+                : buildSumColumn(call, (SumAccumulator) accumulators[states[2]], valueCounts);
     }
 
     private Column buildDistinctColumn(AggregateCall call, DistinctAccumulator distinctValues) {
@@ -189,6 +187,4 @@ for (int index = 0; index < accumulators.length; index++) { accumulators[index].
         }
         return result.build();
     }
-
-    
 }

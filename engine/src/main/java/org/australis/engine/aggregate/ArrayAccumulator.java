@@ -114,9 +114,15 @@ final class ArrayAccumulator implements Accumulator {
         return List.of(new Column.Bytes(offsets, writer.toByteArray(), null));
     }
 
-    @Override public void copyFrom(Accumulator source) { ArrayAccumulator other = (ArrayAccumulator) source; other.countsByGroup.forEach(counts -> countsByGroup.add(new TreeMap<>(counts))); entryBytes = other.entryBytes; }
+    @Override
+    public void copyFrom(Accumulator source) {
+        ArrayAccumulator other = (ArrayAccumulator) source;
+        other.countsByGroup.forEach(counts -> countsByGroup.add(new TreeMap<>(counts)));
+        entryBytes = other.entryBytes;
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return entryBytes + (long) ENTRY_OVERHEAD_BYTES * countsByGroup.size();
     }
 

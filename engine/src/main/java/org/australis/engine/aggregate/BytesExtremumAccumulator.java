@@ -70,9 +70,15 @@ final class BytesExtremumAccumulator implements Accumulator {
         return List.of(builder.build());
     }
 
-    @Override public void copyFrom(Accumulator source) { BytesExtremumAccumulator other = (BytesExtremumAccumulator) source; extrema = other.extrema.clone(); valueBytes = other.valueBytes; }
+    @Override
+    public void copyFrom(Accumulator source) {
+        BytesExtremumAccumulator other = (BytesExtremumAccumulator) source;
+        extrema = other.extrema.clone();
+        valueBytes = other.valueBytes;
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return valueBytes + (long) BYTES_PER_GROUP * extrema.length;
     }
 }

@@ -72,9 +72,15 @@ final class CountAccumulator implements Accumulator {
         return List.of(new Column.Longs(copyCounts(groupCount), null));
     }
 
-    @Override public void copyFrom(Accumulator source) { CountAccumulator other = (CountAccumulator) source; counts = other.counts.clone(); capacity = other.capacity; }
+    @Override
+    public void copyFrom(Accumulator source) {
+        CountAccumulator other = (CountAccumulator) source;
+        counts = other.counts.clone();
+        capacity = other.capacity;
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return (long) Long.BYTES * counts.length;
     }
 

@@ -41,9 +41,9 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
     private static final int SLOTS_PER_ROW = 4;
 
     /** The windows that retain no rows after one that needed most of them. */
-private static final int BACKOFF_WINDOW_COUNT = 32;
+    private static final int BACKOFF_WINDOW_COUNT = 32;
 
-private final Program program;
+    private final Program program;
     private final WindowAggregateOperator aggregate;
     private final TreeMap<Long, Window> windows = new TreeMap<>();
     private final AdaptiveFilter tableFilter;
@@ -53,9 +53,9 @@ private final Program program;
     private long limitBytes = MIN_LIMIT_BYTES;
 
     /** The windows that start before this time are aggregated at once. */
-private long backoffEnd = Timestamps.BEGINNING;
+    private long backoffEnd = Timestamps.BEGINNING;
 
-private long retainedBytes;
+    private long retainedBytes;
 
     /**
      * What the operators of one scan share.
@@ -82,23 +82,37 @@ private long retainedBytes;
         this.program = program;
         this.aggregate = aggregate;
         ErrorCounter errors = new ErrorCounter();
-        tableFilter = (program.view() == null ? CompiledCondition.TRUE : program.view().filter()).createFilter(errors);
-        rowFilters = program.rowConditions().stream().map(condition -> condition.createFilter(errors)).toList();
+        tableFilter = (program.view() == null
+                        ? CompiledCondition.TRUE
+                        : program.view().filter())
+                .createFilter(errors);
+        rowFilters = program.rowConditions().stream()
+                .map(condition -> condition.createFilter(errors))
+                .toList();
     }
 
     /** {@code aggregateFactory} creates the plain operator of {@code node}. */
     public static Supplier<Operator> compile(
-            PlanNode.WindowAggregate node, GroupCondition condition, long maxRetainedBytes, Supplier<WindowAggregateOperator> aggregateFactory) {
+            PlanNode.WindowAggregate node,
+            GroupCondition condition,
+            long maxRetainedBytes,
+            Supplier<WindowAggregateOperator> aggregateFactory) {
         Aggregation aggregation = Aggregation.create(node.input().schema(), node.keys(), node.calls(), false);
         TableView view = aggregation.hasFixedWidthInput() ? TableView.matchPlan(node.input()) : null;
         Program program = new Program(
                 node,
                 aggregation,
                 condition.minRowCount(),
-                condition.rowPredicates().stream().map(CompiledCondition::compilePredicate).toList(),
+                condition.rowPredicates().stream()
+                        .map(CompiledCondition::compilePredicate)
+                        .toList(),
                 // The rows of other scans would count toward the size of a group.
                 condition.minRowCount() == GroupCondition.NO_ROW_COUNT ? view : null,
-                view == null ? "" : List.of("rows", view.columns(), HashedRows.listTableColumns(view, aggregation), node.keys()).toString().intern(),
+                view == null
+                        ? ""
+                        : List.of("rows", view.columns(), HashedRows.listTableColumns(view, aggregation), node.keys())
+                                .toString()
+                                .intern(),
                 maxRetainedBytes);
         return () -> new DeferredAggregateOperator(program, aggregateFactory.get());
     }
@@ -111,7 +125,8 @@ private long retainedBytes;
         }
         long size = program.node().size();
         BatchMemo memo = BatchMemo.getMemo(tableRows);
-        BatchMemo.TimeBounds times = memo.findTimeBounds(tableRows, view.columns().get(program.node().timeColumn()));
+        BatchMemo.TimeBounds times =
+                memo.findTimeBounds(tableRows, view.columns().get(program.node().timeColumn()));
         if (!times.fitsIntervals(size, 1)) {
             return tableRows;
         }
@@ -120,11 +135,14 @@ private long retainedBytes;
         if (window.isAggregated) {
             return aggregate.takeRows(tableRows);
         }
-        addShare(window, memo.getOrCreate(program.memoKey(), RetainedBatch.class, RetainedBatch::new).retainRows(
-                tableRows.rowCount(),
-                Timestamps.add(start, size),
-                () -> copyFilteredRows(tableRows, view),
-                () -> HashedRows.retainRows(tableRows, view, program.aggregation())));
+        addShare(
+                window,
+                memo.getOrCreate(program.memoKey(), RetainedBatch.class, RetainedBatch::new)
+                        .retainRows(
+                                tableRows.rowCount(),
+                                Timestamps.add(start, size),
+                                () -> copyFilteredRows(tableRows, view),
+                                () -> HashedRows.retainRows(tableRows, view, program.aggregation())));
         return Batch.EMPTY;
     }
 
@@ -135,31 +153,44 @@ private long retainedBytes;
 
     @Override
     public void acceptSelection(Batch batch, RowSelection selection) {
-        TimeBuckets.routeRows(batch.getLongs(program.node().timeColumn()), program.node().size(), selection, (start, rows) -> {
-            Window window = getOrCreateWindow(start);
-            if (window.isAggregated) {
-                aggregate.addToPane(start, batch, rows);
-            } else {
-                addShare(window, RetainedBatch.Share.wrapCopy(HashedRows.copyRows(batch, rows, program.aggregation())));
-            }
-        });
+        TimeBuckets.routeRows(
+                batch.getLongs(program.node().timeColumn()), program.node().size(), selection, (start, rows) -> {
+                    Window window = getOrCreateWindow(start);
+                    if (window.isAggregated) {
+                        aggregate.addToPane(start, batch, rows);
+                    } else {
+                        addShare(
+                                window,
+                                RetainedBatch.Share.wrapCopy(HashedRows.copyRows(batch, rows, program.aggregation())));
+                    }
+                });
     }
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        long startLimit = Timestamps.subtract(Timestamps.subtract(boundary, program.node().delay()), program.node().size());
+        long startLimit = Timestamps.subtract(
+                Timestamps.subtract(boundary, program.node().delay()),
+                program.node().size());
         while (!windows.isEmpty() && windows.firstKey() < startLimit) {
             Map.Entry<Long, Window> entry = windows.pollFirstEntry();
             List<HashedRows> parts = listParts(entry.getValue());
-            if (!parts.isEmpty() && 2 * aggregateRows(entry.getKey(), parts, findCandidateKeys(parts)) > countRows(parts)) {
-backoffEnd = Timestamps.add(boundary, (long) (BACKOFF_WINDOW_COUNT * (double) program.node().size()));
-}
+            if (!parts.isEmpty()
+                    && 2 * aggregateRows(entry.getKey(), parts, findCandidateKeys(parts)) > countRows(parts)) {
+                backoffEnd = Timestamps.add(boundary, (long)
+                        (BACKOFF_WINDOW_COUNT * (double) program.node().size()));
+            }
         }
         retainedBytes = 0;
         windows.forEach(this::limitWindow);
         int cutoffColumn = program.aggregation().findCutoffColumn();
-        aggregate.advance(boundary, states -> output.accept(
-                cutoffColumn < 0 ? states : BatchChunks.filterRows(states, row -> !states.getColumn(cutoffColumn).isNull(row))));
+        aggregate.advance(
+                boundary,
+                states -> output.accept(
+                        cutoffColumn < 0
+                                ? states
+                                : BatchChunks.filterRows(
+                                        states,
+                                        row -> !states.getColumn(cutoffColumn).isNull(row))));
     }
 
     @Override
@@ -172,7 +203,7 @@ backoffEnd = Timestamps.add(boundary, (long) (BACKOFF_WINDOW_COUNT * (double) pr
             copy.windows.put(start, windowCopy);
         });
         copy.limitBytes = limitBytes;
-copy.backoffEnd = backoffEnd;
+        copy.backoffEnd = backoffEnd;
         copy.retainedBytes = retainedBytes;
         return copy;
     }
@@ -198,13 +229,15 @@ copy.backoffEnd = backoffEnd;
 
     @Override
     public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
-        windows.values().forEach(window -> window.shares.forEach(share -> visitor.accept(share, share.estimateBytes())));
+        windows.values()
+                .forEach(window -> window.shares.forEach(share -> visitor.accept(share, share.estimateBytes())));
     }
 
     private List<HashedRows> copyFilteredRows(Batch tableRows, TableView view) {
         Batch input = view.projectRows(tableRows);
         List<HashedRows> parts = new ArrayList<>();
-        tableFilter.selectBlocks(tableRows, selection -> parts.add(HashedRows.copyRows(input, selection, program.aggregation())));
+        tableFilter.selectBlocks(
+                tableRows, selection -> parts.add(HashedRows.copyRows(input, selection, program.aggregation())));
         return parts;
     }
 
@@ -224,7 +257,9 @@ copy.backoffEnd = backoffEnd;
         }
         if (windowBytes > limitBytes) {
             KeyFilter keys = new KeyFilter(KeyFilter.HASH_COUNT, 1);
-            long groupCount = listParts(window).stream().mapToLong(part -> keys.countKeys(part.keyHashes())).sum();
+            long groupCount = listParts(window).stream()
+                    .mapToLong(part -> keys.countKeys(part.keyHashes()))
+                    .sum();
             if (windowBytes > groupCount * BYTES_PER_GROUP) {
                 limitBytes = Math.max(MIN_LIMIT_BYTES, groupCount * BYTES_PER_GROUP);
                 aggregateWindow(start, window);
@@ -255,47 +290,56 @@ copy.backoffEnd = backoffEnd;
                 keys.countKeys(part.keyHashes());
             }
             for (int index = 0; index < rowFilters.size(); index++) {
-for (RowSelection block : part.findRows(program.rowConditions().get(index), rowFilters.get(index))) {
-int[] rows = block.rows().clone();
-int count = filterOwnRows(part, rows, rowFilters.get(index).filterRows(part.rows(), rows, rows.length));
-for (int position = 0; position < count; position++) { keys.addKey(part.keyHashes()[rows[position]]); }
-}
-}
-}
-return keys;
-}
+                for (RowSelection block : part.findRows(program.rowConditions().get(index), rowFilters.get(index))) {
+                    int[] rows = block.rows().clone();
+                    int count =
+                            filterOwnRows(part, rows, rowFilters.get(index).filterRows(part.rows(), rows, rows.length));
+                    for (int position = 0; position < count; position++) {
+                        keys.addKey(part.keyHashes()[rows[position]]);
+                    }
+                }
+            }
+        }
+        return keys;
+    }
 
-/** Returns the number of aggregated rows. */
-private long aggregateRows(long start, List<HashedRows> parts, KeyFilter keys) {
-long[] rowCount = {0};
-for (HashedRows part : keys.isEmpty() ? List.<HashedRows>of() : parts) {
-RowSelection.forEachBlock(part.rows().rowCount(),
-(from, to, rows) -> filterOwnRows(part, rows, keys.selectRows(part.keyHashes(), from, to, rows)),
-selection -> { aggregate.addToPane(start, part.rows(), selection); rowCount[0] += selection.count(); });
-}
-return rowCount[0];
-}
+    /** Returns the number of aggregated rows. */
+    private long aggregateRows(long start, List<HashedRows> parts, KeyFilter keys) {
+        long[] rowCount = {0};
+        for (HashedRows part : keys.isEmpty() ? List.<HashedRows>of() : parts) {
+            RowSelection.forEachBlock(
+                    part.rows().rowCount(),
+                    (from, to, rows) -> filterOwnRows(part, rows, keys.selectRows(part.keyHashes(), from, to, rows)),
+                    selection -> {
+                        aggregate.addToPane(start, part.rows(), selection);
+                        rowCount[0] += selection.count();
+                    });
+        }
+        return rowCount[0];
+    }
 
-/** Keeps those of {@code rows[0..count)} that satisfy the scan's filter, and returns their count. */
-private int filterOwnRows(HashedRows part, int[] rows, int count) {
-return part.tableRows() == null ? count : tableFilter.filterRows(part.tableRows(), rows, count);
-}
+    /** Keeps those of {@code rows[0..count)} that satisfy the scan's filter, and returns their count. */
+    private int filterOwnRows(HashedRows part, int[] rows, int count) {
+        return part.tableRows() == null ? count : tableFilter.filterRows(part.tableRows(), rows, count);
+    }
 
-private Window getOrCreateWindow(long start) {
-return windows.computeIfAbsent(start, _ -> {
-Window window = new Window();
-window.isAggregated = start < backoffEnd;
-return window;
-});
-}
+    private Window getOrCreateWindow(long start) {
+        return windows.computeIfAbsent(start, _ -> {
+            Window window = new Window();
+            window.isAggregated = start < backoffEnd;
+            return window;
+        });
+    }
 
-private static long countRows(List<HashedRows> parts) {
-long rowCount = 0;
-for (HashedRows part : parts) { rowCount += part.rows().rowCount(); }
-return rowCount;
-}
+    private static long countRows(List<HashedRows> parts) {
+        long rowCount = 0;
+        for (HashedRows part : parts) {
+            rowCount += part.rows().rowCount();
+        }
+        return rowCount;
+    }
 
-private static List<HashedRows> listParts(Window window) {
+    private static List<HashedRows> listParts(Window window) {
         List<HashedRows> parts = new ArrayList<>();
         window.shares.forEach(share -> parts.addAll(share.getParts()));
         return parts;

@@ -35,8 +35,6 @@ final class DistinctAccumulator implements Accumulator {
         this.hashedPairs = new KeyTable(List.of(PhysicalType.INT, type), 0);
     }
 
-    
-
     Pairs listPairs() {
         int pair = hashedPairs.size();
         int pairCount = pair;
@@ -156,9 +154,15 @@ final class DistinctAccumulator implements Accumulator {
                 offsets, writer.size() == writer.array().length ? writer.array() : writer.toByteArray(), null);
     }
 
-    @Override public void copyFrom(Accumulator source) { DistinctAccumulator other = (DistinctAccumulator) source; hashedPairs.copyFrom(other.hashedPairs); bitmaps = other.bitmaps.clone(); }
+    @Override
+    public void copyFrom(Accumulator source) {
+        DistinctAccumulator other = (DistinctAccumulator) source;
+        hashedPairs.copyFrom(other.hashedPairs);
+        bitmaps = other.bitmaps.clone();
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return hashedPairs.estimateBytes() + (long) Long.BYTES * bitmaps.length;
     }
 

@@ -1,6 +1,5 @@
 package org.australis.engine.aggregate;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -13,7 +12,6 @@ import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.plan.AggregateCall;
-import org.australis.engine.state.ScratchArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +28,12 @@ final class DoubleSumAccumulator implements SumAccumulator {
     private static final double CORRECTION_TOLERANCE = 0x1p-48;
 
     private static final int OVERFLOW_BYTES = 256;
-private static final long EXPONENT_MASK = 0x7FFL << 52;
-private static final int SHORT_SHIFT = Long.SIZE - Short.SIZE;
+    private static final long EXPONENT_MASK = 0x7FFL << 52;
+    private static final int SHORT_SHIFT = Long.SIZE - Short.SIZE;
 
-/** The quick compiler has no intrinsic for {@link Long#reverse}. */
-private static final int[] REVERSED_BYTES = IntStream.range(0, 256).map(bits -> Integer.reverse(bits) >>> 24).toArray();
+    /** The quick compiler has no intrinsic for {@link Long#reverse}. */
+    private static final int[] REVERSED_BYTES =
+            IntStream.range(0, 256).map(bits -> Integer.reverse(bits) >>> 24).toArray();
 
     /** The high part of a group is at {@code 2 * group}, and the low part follows it. */
     private double[] parts = {};
@@ -68,10 +67,12 @@ private static final int[] REVERSED_BYTES = IntStream.range(0, 256).map(bits -> 
         double[] highs = states.getDoubles(firstColumn);
         long[] lowBits = states.getLongs(firstColumn + 1);
         for (int index = 0; (index = mergeWithoutOverflow(input, highs, lowBits, index)) < input.count(); index++) {
-addTerm(groups[index], highs[rows[index]]);
-if (lowBits[rows[index]] != 0) { addTerm(groups[index], decodeLow(highs[rows[index]], lowBits[rows[index]])); }
-}
-Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
+            addTerm(groups[index], highs[rows[index]]);
+            if (lowBits[rows[index]] != 0) {
+                addTerm(groups[index], decodeLow(highs[rows[index]], lowBits[rows[index]]));
+            }
+        }
+        Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
         if (encoded.offsets()[states.rowCount()] > 0) {
             for (int index = 0, count = input.count(); index < count; index++) {
                 int row = rows[index];
@@ -95,7 +96,8 @@ Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
             WideSum overflow = findOverflow(group);
             double high = parts[2 * group] + parts[2 * group + 1];
             double low = computeSumError(parts[2 * group], parts[2 * group + 1], high);
-            long bits = encodeLow(high, low); if (decodeLow(high, bits) == low) {
+            long bits = encodeLow(high, low);
+            if (decodeLow(high, bits) == low) {
                 highs[group] = high;
                 lowBits[group] = bits;
             } else {
@@ -122,9 +124,15 @@ Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
         return true;
     }
 
-    @Override public void copyFrom(Accumulator source) { DoubleSumAccumulator other = (DoubleSumAccumulator) source; parts = other.parts.clone(); overflows = other.overflows == null ? null : other.overflows.clone(); }
+    @Override
+    public void copyFrom(Accumulator source) {
+        DoubleSumAccumulator other = (DoubleSumAccumulator) source;
+        parts = other.parts.clone();
+        overflows = other.overflows == null ? null : other.overflows.clone();
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return (long) Double.BYTES * parts.length + (overflows == null ? 0 : (long) OVERFLOW_BYTES * overflows.size());
     }
 
@@ -160,29 +168,34 @@ Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
     }
 
     /** As {@link #addWithoutOverflow}, for exported sums. */
-private int mergeWithoutOverflow(GroupedRows input, double[] highs, long[] lowBits, int first) {
-int[] rows = input.rows();
-int[] groups = input.groups();
-int count = input.count();
-double[] sums = parts;
-for (int index = first; index < count; index++) {
-int offset = 2 * groups[index];
-double value = highs[rows[index]];
-double lowValue = decodeLow(value, lowBits[rows[index]]);
-double high = sums[offset];
-double low = sums[offset + 1];
-double newHigh = high + value;
-double error = computeSumError(high, value, newHigh);
-double lowTerm = error + lowValue;
-double newLow = low + lowTerm;
-if (lowTerm - error != lowValue || lowTerm - lowValue != error || newLow - low != lowTerm || newLow - lowTerm != low) { return index; }
-sums[offset] = newHigh;
-sums[offset + 1] = newLow;
-}
-return count;
-}
+    private int mergeWithoutOverflow(GroupedRows input, double[] highs, long[] lowBits, int first) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
+        int count = input.count();
+        double[] sums = parts;
+        for (int index = first; index < count; index++) {
+            int offset = 2 * groups[index];
+            double value = highs[rows[index]];
+            double lowValue = decodeLow(value, lowBits[rows[index]]);
+            double high = sums[offset];
+            double low = sums[offset + 1];
+            double newHigh = high + value;
+            double error = computeSumError(high, value, newHigh);
+            double lowTerm = error + lowValue;
+            double newLow = low + lowTerm;
+            if (lowTerm - error != lowValue
+                    || lowTerm - lowValue != error
+                    || newLow - low != lowTerm
+                    || newLow - lowTerm != low) {
+                return index;
+            }
+            sums[offset] = newHigh;
+            sums[offset + 1] = newLow;
+        }
+        return count;
+    }
 
-void addTerm(int group, double value) {
+    void addTerm(int group, double value) {
         double high = parts[2 * group];
         double low = parts[2 * group + 1];
         double newHigh = high + value;
@@ -228,18 +241,22 @@ void addTerm(int group, double value) {
     /** The low part usually has a few significant bits. Reversing them yields a small integer, which packs tightly. */
     private static long encodeLow(double high, double low) {
         long fraction = (long) (low / computeUlp(high) * LOW_BITS_SCALE);
-return fraction << Short.SIZE == 0 ? reverseShort((int) (fraction >>> SHORT_SHIFT)) : Long.reverse(fraction);
-}
+        return fraction << Short.SIZE == 0 ? reverseShort((int) (fraction >>> SHORT_SHIFT)) : Long.reverse(fraction);
+    }
 
-private static double decodeLow(double high, long bits) {
-long fraction = bits >>> Short.SIZE == 0 ? (long) reverseShort((int) bits) << SHORT_SHIFT : Long.reverse(bits);
-return (double) fraction * (1 / LOW_BITS_SCALE) * computeUlp(high);
-}
+    private static double decodeLow(double high, long bits) {
+        long fraction = bits >>> Short.SIZE == 0 ? (long) reverseShort((int) bits) << SHORT_SHIFT : Long.reverse(bits);
+        return (double) fraction * (1 / LOW_BITS_SCALE) * computeUlp(high);
+    }
 
-private static int reverseShort(int bits) { return REVERSED_BYTES[bits & 0xFF] << Byte.SIZE | REVERSED_BYTES[bits >> Byte.SIZE]; }
+    private static int reverseShort(int bits) {
+        return REVERSED_BYTES[bits & 0xFF] << Byte.SIZE | REVERSED_BYTES[bits >> Byte.SIZE];
+    }
 
-/** Equals {@link Math#ulp} from 2^-1022 on, and is small enough for the quick compiler to inline. A smaller sum has no low part. */
-private static double computeUlp(double value) { return Double.longBitsToDouble(Double.doubleToRawLongBits(value) & EXPONENT_MASK) * 0x1p-52; }
+    /** Equals {@link Math#ulp} from 2^-1022 on, and is small enough for the quick compiler to inline. A smaller sum has no low part. */
+    private static double computeUlp(double value) {
+        return Double.longBitsToDouble(Double.doubleToRawLongBits(value) & EXPONENT_MASK) * 0x1p-52;
+    }
 
     WideSum computeWideSum(int group) {
         return Objects.requireNonNullElse(findOverflow(group), WideSum.ZERO)

@@ -60,9 +60,14 @@ final class FirstValueAccumulator implements Accumulator {
         return minima.exportStates(groupCount);
     }
 
-    @Override public void copyFrom(Accumulator source) { FirstValueAccumulator other = (FirstValueAccumulator) source; minima.copyFrom(other.minima); }
+    @Override
+    public void copyFrom(Accumulator source) {
+        FirstValueAccumulator other = (FirstValueAccumulator) source;
+        minima.copyFrom(other.minima);
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return minima.estimateBytes();
     }
 }

@@ -58,16 +58,23 @@ public record GroupCondition(long minRowCount, List<Expression> rowPredicates) {
                 && input.port() == port) {
             return analyzeConjuncts(calc.predicate(), partial);
         }
-        return node.inputs().stream().map(input -> analyzeConsumers(input, port, partial)).reduce(NO_GROUPS, GroupCondition::unite);
+        return node.inputs().stream()
+                .map(input -> analyzeConsumers(input, port, partial))
+                .reduce(NO_GROUPS, GroupCondition::unite);
     }
 
     /** A filter runs its reorderable conjuncts first, so a group that they reject counts no error. */
     private static GroupCondition analyzeConjuncts(Expression predicate, PlanNode.WindowAggregate partial) {
         if (predicate instanceof Expression.Call call && call.function() == ScalarFunction.AND) {
-            return call.arguments().stream().map(conjunct -> analyzeConjuncts(conjunct, partial)).reduce(ALL_GROUPS, GroupCondition::chooseStricter);
+            return call.arguments().stream()
+                    .map(conjunct -> analyzeConjuncts(conjunct, partial))
+                    .reduce(ALL_GROUPS, GroupCondition::chooseStricter);
         }
         GroupCondition condition = analyzePredicate(predicate, partial);
-        return condition.minRowCount() > 1 && CompiledCondition.compilePredicate(predicate).isReorderable() ? condition : ALL_GROUPS;
+        return condition.minRowCount() > 1
+                        && CompiledCondition.compilePredicate(predicate).isReorderable()
+                ? condition
+                : ALL_GROUPS;
     }
 
     private static GroupCondition analyzePredicate(Expression predicate, PlanNode.WindowAggregate partial) {
@@ -84,7 +91,8 @@ public record GroupCondition(long minRowCount, List<Expression> rowPredicates) {
         };
     }
 
-    private static GroupCondition analyzeComparison(Expression.Call comparison, int largerIndex, PlanNode.WindowAggregate partial) {
+    private static GroupCondition analyzeComparison(
+            Expression.Call comparison, int largerIndex, PlanNode.WindowAggregate partial) {
         List<Expression> operands = new ArrayList<>(comparison.arguments());
         int columnIndex = operands.getFirst() instanceof Expression.Literal ? 1 : 0;
         int firstCallColumn = PlanNode.WINDOW_FIELDS.size() + partial.keys().size();
@@ -98,10 +106,12 @@ public record GroupCondition(long minRowCount, List<Expression> rowPredicates) {
         boolean isLowerBound = columnIndex == largerIndex;
         if (call.kind() == (isLowerBound ? AggregateCall.Kind.MAX : AggregateCall.Kind.MIN)) {
             operands.set(columnIndex, new Expression.ColumnReference(call.argument(), column.type()));
-            return new GroupCondition(NO_ROW_COUNT, List.of(new Expression.Call(comparison.function(), operands, comparison.type())));
+            return new GroupCondition(
+                    NO_ROW_COUNT, List.of(new Expression.Call(comparison.function(), operands, comparison.type())));
         }
         if (call.kind() == AggregateCall.Kind.COUNT && isLowerBound && boundType.kind() == DataType.Kind.INT) {
-            boolean isStrict = comparison.function() == ScalarFunction.GREATER || comparison.function() == ScalarFunction.LESS;
+            boolean isStrict =
+                    comparison.function() == ScalarFunction.GREATER || comparison.function() == ScalarFunction.LESS;
             return new GroupCondition(Long.parseLong(bound) + (isStrict ? 1 : 0), List.of());
         }
         return ALL_GROUPS;
@@ -118,7 +128,9 @@ public record GroupCondition(long minRowCount, List<Expression> rowPredicates) {
     private GroupCondition unite(GroupCondition other) {
         return new GroupCondition(
                 Math.min(minRowCount, other.minRowCount),
-                Stream.concat(rowPredicates.stream(), other.rowPredicates.stream()).distinct().toList());
+                Stream.concat(rowPredicates.stream(), other.rowPredicates.stream())
+                        .distinct()
+                        .toList());
     }
 
     private GroupCondition chooseStricter(GroupCondition other) {

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param tableRows the same rows with the columns of the scan's filter, or null if they have passed it
  * @param lastMatch the latest result of {@link #findRows} that tested every row
  */
-record HashedRows(Batch rows, char[] keyHashes, @Nullable Batch tableRows, long byteCount, AtomicReference<Match> lastMatch) {
-record Match(CompiledCondition condition, List<RowSelection> blocks) {}
+record HashedRows(
+        Batch rows, char[] keyHashes, @Nullable Batch tableRows, long byteCount, AtomicReference<Match> lastMatch) {
+    record Match(CompiledCondition condition, List<RowSelection> blocks) {}
 
     private static final int COLUMN_OVERHEAD_BYTES = 48;
 
@@ -32,7 +33,8 @@ record Match(CompiledCondition condition, List<RowSelection> blocks) {}
             columns[column] = batch.getColumn(column).gather(selection.rows(), selection.count());
         }
         Batch rows = new Batch(selection.count(), Batch.EMPTY.times(), columns);
-        return new HashedRows(rows, KeyFilter.hashKeys(rows, aggregation.keys()), null, estimateBytes(rows), new AtomicReference<>());
+        return new HashedRows(
+                rows, KeyFilter.hashKeys(rows, aggregation.keys()), null, estimateBytes(rows), new AtomicReference<>());
     }
 
     /** Returns all rows of {@code tableRows}, in the same arrays. */
@@ -41,7 +43,12 @@ record Match(CompiledCondition condition, List<RowSelection> blocks) {}
         listTableColumns(view, aggregation).forEach(column -> columns[column] = tableRows.getColumn(column));
         Batch retainedRows = new Batch(tableRows.rowCount(), Batch.EMPTY.times(), columns);
         Batch rows = view.projectRows(retainedRows);
-        return new HashedRows(rows, KeyFilter.hashKeys(rows, aggregation.keys()), retainedRows, estimateBytes(retainedRows), new AtomicReference<>());
+        return new HashedRows(
+                rows,
+                KeyFilter.hashKeys(rows, aggregation.keys()),
+                retainedRows,
+                estimateBytes(retainedRows),
+                new AtomicReference<>());
     }
 
     /** Returns the columns of the table that {@link #retainRows} retains, in ascending order. */
@@ -54,16 +61,19 @@ record Match(CompiledCondition condition, List<RowSelection> blocks) {}
     }
 
     /** Returns a superset of the rows that satisfy {@code condition}, whose filter is {@code filter}. It may be that of another scan. */
-List<RowSelection> findRows(CompiledCondition condition, AdaptiveFilter filter) {
-Match match = lastMatch.get();
-if (match != null && condition.implies(match.condition())) { return match.blocks(); }
-List<RowSelection> blocks = new ArrayList<>();
-filter.selectBlocks(rows, block -> blocks.add(new RowSelection(Arrays.copyOf(block.rows(), block.count()), block.count())));
-lastMatch.set(new Match(condition, blocks));
-return blocks;
-}
+    List<RowSelection> findRows(CompiledCondition condition, AdaptiveFilter filter) {
+        Match match = lastMatch.get();
+        if (match != null && condition.implies(match.condition())) {
+            return match.blocks();
+        }
+        List<RowSelection> blocks = new ArrayList<>();
+        filter.selectBlocks(
+                rows, block -> blocks.add(new RowSelection(Arrays.copyOf(block.rows(), block.count()), block.count())));
+        lastMatch.set(new Match(condition, blocks));
+        return blocks;
+    }
 
-private static long estimateBytes(Batch rows) {
+    private static long estimateBytes(Batch rows) {
         long total = (long) Character.BYTES * rows.rowCount() + 4 * COLUMN_OVERHEAD_BYTES;
         for (Column column : rows.columns()) {
             total += column == null ? Integer.BYTES : column.estimateBytes(rows.rowCount()) + COLUMN_OVERHEAD_BYTES;

@@ -101,9 +101,15 @@ final class IntegerSumAccumulator implements SumAccumulator {
         return value.bitLength() < Long.SIZE && appendIfInRange(value.longValue(), type, result);
     }
 
-    @Override public void copyFrom(Accumulator source) { IntegerSumAccumulator other = (IntegerSumAccumulator) source; sums = other.sums.clone(); carries = other.carries.clone(); }
+    @Override
+    public void copyFrom(Accumulator source) {
+        IntegerSumAccumulator other = (IntegerSumAccumulator) source;
+        sums = other.sums.clone();
+        carries = other.carries.clone();
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return 2L * Long.BYTES * sums.length;
     }
 

@@ -14,13 +14,13 @@ final class KeyFilter {
 
     private final byte[] counts;
     private final byte minCount;
-private boolean isEmpty;
+    private boolean isEmpty;
 
     /** A key passes once it has been {@linkplain #addKey added}, or {@linkplain #countKeys counted} {@code minCount} times. */
     KeyFilter(long slotCount, long minCount) {
         counts = new byte[Integer.highestOneBit(Math.clamp(2 * slotCount, 1, HASH_COUNT))];
         this.minCount = (byte) Math.min(minCount, Byte.MAX_VALUE);
-isEmpty = minCount > 0;
+        isEmpty = minCount > 0;
     }
 
     static char[] hashKeys(Batch batch, List<Integer> keys) {
@@ -34,9 +34,12 @@ isEmpty = minCount > 0;
     }
 
     /** Returns true only if no key passes. */
-boolean isEmpty() { return isEmpty; }
+    boolean isEmpty() {
+        return isEmpty;
+    }
 
-void addKey(char hash) { isEmpty = false;
+    void addKey(char hash) {
+        isEmpty = false;
         counts[hash & (counts.length - 1)] = minCount;
     }
 
@@ -46,7 +49,7 @@ void addKey(char hash) { isEmpty = false;
         int mask = table.length - 1;
         int limit = minCount;
         int newSlotCount = 0;
-isEmpty = false;
+        isEmpty = false;
         for (char hash : hashes) {
             int count = table[hash & mask];
             newSlotCount += (count - 1) >>> 31;
@@ -62,12 +65,12 @@ isEmpty = false;
         int maxRejectedCount = minCount - 1;
         int count = 0;
         for (int first = from; first < to; first += Long.SIZE) {
-long bits = 0;
-for (int row = Math.min(to, first + Long.SIZE) - 1; row >= first; row--) {
-bits = bits + bits + ((maxRejectedCount - table[hashes[row] & mask]) >>> 31);
-}
-count = RowSelection.appendRows(bits, first, rows, count);
-}
+            long bits = 0;
+            for (int row = Math.min(to, first + Long.SIZE) - 1; row >= first; row--) {
+                bits = bits + bits + ((maxRejectedCount - table[hashes[row] & mask]) >>> 31);
+            }
+            count = RowSelection.appendRows(bits, first, rows, count);
+        }
         return count;
     }
 }

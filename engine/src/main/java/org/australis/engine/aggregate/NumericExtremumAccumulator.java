@@ -95,9 +95,15 @@ final class NumericExtremumAccumulator implements Accumulator {
         return List.of(builder.build());
     }
 
-    @Override public void copyFrom(Accumulator source) { NumericExtremumAccumulator other = (NumericExtremumAccumulator) source; extrema = other.extrema.clone(); groupsWithLowestValue.or(other.groupsWithLowestValue); }
+    @Override
+    public void copyFrom(Accumulator source) {
+        NumericExtremumAccumulator other = (NumericExtremumAccumulator) source;
+        extrema = other.extrema.clone();
+        groupsWithLowestValue.or(other.groupsWithLowestValue);
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return (long) Long.BYTES * extrema.length + groupsWithLowestValue.size() / Byte.SIZE;
     }
 

@@ -43,7 +43,8 @@ final class RetainedBatch {
         long estimateBytes() {
             long total = 0;
             for (HashedRows part : parts) {
-                total += part.byteCount() / (source == null || part.tableRows() == null ? 1 : source.countHolders(releaseTime));
+                total += part.byteCount()
+                        / (source == null || part.tableRows() == null ? 1 : source.countHolders(releaseTime));
             }
             return total;
         }
@@ -56,7 +57,8 @@ final class RetainedBatch {
      * @param copier copies the rows that pass the scan's filter
      * @param retainer returns all rows, and an equal result for each scan
      */
-    synchronized Share retainRows(int rowCount, long releaseTime, Supplier<List<HashedRows>> copier, Supplier<HashedRows> retainer) {
+    synchronized Share retainRows(
+            int rowCount, long releaseTime, Supplier<List<HashedRows>> copier, Supplier<HashedRows> retainer) {
         releaseTimes.add(releaseTime);
         if (copiedRowCount < rowCount) {
             Share copy = new Share(this, releaseTime, copier.get());

@@ -41,20 +41,24 @@ final class SealedStates {
         List<DependentStates> parts = new ArrayList<>();
         BatchChunks.emitChunks(
                 BatchChunks.filterRows(new Batch(states.rowCount(), states.times(), columns), extrema::isNull),
-                part -> parts.add(new DependentStates(BatchCodec.encode(part), KeyFilter.hashKeys(part, aggregation.stateKeys()))));
+                part -> parts.add(new DependentStates(
+                        BatchCodec.encode(part), KeyFilter.hashKeys(part, aggregation.stateKeys()))));
         return new SealedStates(encodeBatch(BatchChunks.filterRows(states, row -> !extrema.isNull(row))), parts);
     }
 
     /** Merges all states into {@code target}. */
     void mergeAllStates(Aggregation aggregation, AggregationTable target) {
         target.importState(decodeRequiredStates());
-        dependentParts.forEach(part -> mergeDependentStates(BatchCodec.decode(part.encodedStates()), aggregation, target));
+        dependentParts.forEach(
+                part -> mergeDependentStates(BatchCodec.decode(part.encodedStates()), aggregation, target));
     }
 
     /** Merges at least the groups of a window that have a value beyond the cutoff into {@code target}. */
     static void mergeWindow(List<SealedStates> blocks, Aggregation aggregation, AggregationTable target) {
-        List<DependentStates> parts = blocks.stream().flatMap(block -> block.dependentParts.stream()).toList();
-        KeyFilter keys = new KeyFilter(parts.stream().mapToLong(part -> part.keyHashes().length).sum(), 1);
+        List<DependentStates> parts =
+                blocks.stream().flatMap(block -> block.dependentParts.stream()).toList();
+        KeyFilter keys = new KeyFilter(
+                parts.stream().mapToLong(part -> part.keyHashes().length).sum(), 1);
         for (SealedStates block : blocks) {
             Batch states = block.decodeRequiredStates();
             target.importState(states);
@@ -70,7 +74,9 @@ final class SealedStates {
                     part.keyHashes().length,
                     (from, to, rows) -> keys.selectRows(part.keyHashes(), from, to, rows),
                     selection -> mergeDependentStates(
-                            BatchCodec.decodeRows(part.encodedStates(), selection.rows(), selection.count()), aggregation, target));
+                            BatchCodec.decodeRows(part.encodedStates(), selection.rows(), selection.count()),
+                            aggregation,
+                            target));
         }
     }
 
@@ -91,7 +97,8 @@ final class SealedStates {
         List<DependentStates> parts = new ArrayList<>();
         for (int length : dependentLengths) {
             byte[] encodedStates = reader.readRaw(length);
-            parts.add(new DependentStates(encodedStates, KeyFilter.hashKeys(BatchCodec.decode(encodedStates), aggregation.stateKeys())));
+            parts.add(new DependentStates(
+                    encodedStates, KeyFilter.hashKeys(BatchCodec.decode(encodedStates), aggregation.stateKeys())));
         }
         return new SealedStates(requiredStates, parts);
     }
@@ -104,7 +111,9 @@ final class SealedStates {
     long estimateBytes() {
         long total = requiredStates.length + PART_OVERHEAD_BYTES;
         for (DependentStates part : dependentParts) {
-            total += part.encodedStates().length + (long) Character.BYTES * part.keyHashes().length + PART_OVERHEAD_BYTES;
+            total += part.encodedStates().length
+                    + (long) Character.BYTES * part.keyHashes().length
+                    + PART_OVERHEAD_BYTES;
         }
         return total;
     }

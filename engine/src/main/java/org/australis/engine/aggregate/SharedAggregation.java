@@ -66,21 +66,31 @@ public final class SharedAggregation {
         this.aggregation = aggregation;
         timeColumn = node.timeColumn();
         paneWidth = Timestamps.computeGcd(node.slide(), node.size());
-        memoKey = List.of("states", view.columns(), timeColumn, paneWidth, node.keys(), aggregation.states()).toString().intern();
+        memoKey = List.of("states", view.columns(), timeColumn, paneWidth, node.keys(), aggregation.states())
+                .toString()
+                .intern();
     }
 
     /** Returns null unless {@code node} aggregates fixed-width columns of a {@link TableView}. */
     public static @Nullable SharedAggregation tryCreate(PlanNode.WindowAggregate node) {
         TableView view = TableView.matchPlan(node.input());
         Aggregation aggregation = Aggregation.create(
-                node.input().schema(), node.keys(), node.calls().stream().map(call -> call.withCutoff(null)).toList(), false);
-        return view != null && aggregation.hasFixedWidthInput() && aggregation.states().size() == PartialAggregateLayout.listStates(node.calls()).size()
+                node.input().schema(),
+                node.keys(),
+                node.calls().stream().map(call -> call.withCutoff(null)).toList(),
+                false);
+        return view != null
+                        && aggregation.hasFixedWidthInput()
+                        && aggregation.states().size()
+                                == PartialAggregateLayout.listStates(node.calls())
+                                        .size()
                 ? new SharedAggregation(node, view, aggregation)
                 : null;
     }
 
     /** Returns the equivalent of {@code tableRows} for this scan, or null if sharing saves nothing. */
-    @Nullable Reduction findReduction(Batch tableRows) {
+    @Nullable
+    Reduction findReduction(Batch tableRows) {
         if (tableRows.rowCount() < BatchMemo.MIN_ROW_COUNT || batchCount.incrementAndGet() < backoffEndCount) {
             return null;
         }
@@ -93,18 +103,22 @@ public final class SharedAggregation {
                 return slot.reduction.getOrCompute(() -> reduceRows(tableRows, filter));
             }
             CompiledCondition learnedFilter = batchCount.get() % FILTER_LIFETIME_BATCH_COUNT == 0 ? null : commonFilter;
-            if (slot.firstScan == null) {
+            if (slot.firstScan == null || (filter == null && equals(slot.firstScan))) {
                 slot.firstScan = this;
                 if (learnedFilter == null) {
                     commonFilter = null;
                     return null;
                 }
-            } else if (filter != null || learnedFilter == null) { learnedFilter = filter != null ? filter : slot.firstScan.view.filter(); }
-            boolean hasFewPanes = memo.findTimeBounds(tableRows, view.columns().get(timeColumn)).fitsIntervals(paneWidth, MAX_PANE_COUNT);
-            Reduction reduction = hasFewPanes ? tryShareRows(tableRows, learnedFilter.intersect(view.filter()), slot) : null;
+            } else if (filter != null || learnedFilter == null) {
+                learnedFilter = filter != null ? filter : slot.firstScan.view.filter();
+            }
+            boolean hasFewPanes = memo.findTimeBounds(tableRows, view.columns().get(timeColumn))
+                    .fitsIntervals(paneWidth, MAX_PANE_COUNT);
+            Reduction reduction =
+                    hasFewPanes ? tryShareRows(tableRows, learnedFilter.intersect(view.filter()), slot) : null;
             if (reduction == null && hasFewPanes && filter == null && !equals(slot.firstScan)) {
                 // The filter of the first scan may be too selective.
-slot.firstScan = this;
+                slot.firstScan = this;
                 reduction = tryShareRows(tableRows, view.filter(), slot);
             }
             if (reduction == null) {
@@ -120,7 +134,11 @@ slot.firstScan = this;
         Reduction reduction = value.getOrCompute(() -> reduceRows(tableRows, filter));
         int reducedRowCount = tableRows.rowCount() - reduction.otherRows().rowCount();
         if (reducedRowCount < reduction.otherRows().rowCount()
-                || reducedRowCount < MIN_ROWS_PER_STATE * reduction.statesByPane().stream().mapToLong(Batch::rowCount).sum()) {
+                || reducedRowCount
+                        < MIN_ROWS_PER_STATE
+                                * reduction.statesByPane().stream()
+                                        .mapToLong(Batch::rowCount)
+                                        .sum()) {
             return null;
         }
         slot.filter = filter;
@@ -131,7 +149,8 @@ slot.firstScan = this;
     }
 
     private Reduction reduceRows(Batch tableRows, CompiledCondition condition) {
-        TimeBuckets<AggregationTable> panes = new TimeBuckets<>(timeColumn, paneWidth, () -> new AggregationTable(aggregation, expectedGroupCount));
+        TimeBuckets<AggregationTable> panes =
+                new TimeBuckets<>(timeColumn, paneWidth, () -> new AggregationTable(aggregation, expectedGroupCount));
         AdaptiveFilter filter = condition.createFilter(new ErrorCounter());
         Batch input = view.projectRows(tableRows);
         IntArrayList otherRows = new IntArrayList();
@@ -145,7 +164,8 @@ slot.firstScan = this;
                 selection -> panes.addRows(input, selection));
         List<Batch> statesByPane = new ArrayList<>();
         panes.removeBefore(Timestamps.END, (start, pane) -> statesByPane.add(pane.buildStates(start, 0)));
-        expectedGroupCount = statesByPane.isEmpty() ? 0 : statesByPane.getFirst().rowCount();
+        expectedGroupCount =
+                statesByPane.isEmpty() ? 0 : statesByPane.getFirst().rowCount();
         return new Reduction(statesByPane, tableRows.gather(otherRows.elements(), otherRows.size()));
     }
 

@@ -74,9 +74,16 @@ final class VarianceAccumulator implements SumAccumulator {
         return true;
     }
 
-    @Override public void copyFrom(Accumulator source) { VarianceAccumulator other = (VarianceAccumulator) source; for (int index = 0; index < parts.size(); index++) { parts.get(index).copyFrom(other.parts.get(index)); } }
+    @Override
+    public void copyFrom(Accumulator source) {
+        VarianceAccumulator other = (VarianceAccumulator) source;
+        for (int index = 0; index < parts.size(); index++) {
+            parts.get(index).copyFrom(other.parts.get(index));
+        }
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return sums.estimateBytes() + highSquares.estimateBytes() + lowSquares.estimateBytes();
     }
 

@@ -83,9 +83,14 @@ final class WideDecimalSumAccumulator implements SumAccumulator {
         return true;
     }
 
-    @Override public void copyFrom(Accumulator source) { WideDecimalSumAccumulator other = (WideDecimalSumAccumulator) source; sums = other.sums.clone(); }
+    @Override
+    public void copyFrom(Accumulator source) {
+        WideDecimalSumAccumulator other = (WideDecimalSumAccumulator) source;
+        sums = other.sums.clone();
+    }
 
-@Override public long estimateBytes() {
+    @Override
+    public long estimateBytes() {
         return (long) BYTES_PER_GROUP * sums.length;
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.engine.aggregate;
 
-import java.math.BigInteger;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.australis.core.batch.Batch;
@@ -32,50 +31,62 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     private long minWindowStart;
     /** The group count of the last complete pane, which sizes the next one. */
     private int expectedGroupCount;
-    
 
     /** The pane that was created last, or null if any pane has completed since. */
     private @Nullable AggregationTable newestPane;
 
     private long errorCount;
 
-    public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart) { this(node, queryStart, null); }
+    public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart) {
+        this(node, queryStart, null);
+    }
 
-/** {@code sharedAggregation} is null unless the operator is the last of a scan. */
-public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart, @Nullable SharedAggregation sharedAggregation) { this(node, sharedAggregation,
+    /** {@code sharedAggregation} is null unless the operator is the last of a scan. */
+    public WindowAggregateOperator(
+            PlanNode.WindowAggregate node, long queryStart, @Nullable SharedAggregation sharedAggregation) {
+        this(
+                node,
+                sharedAggregation,
                 Aggregation.create(node.input().schema(), node.keys(), node.calls(), node.phase() == Phase.FINAL),
                 findFirstWindowStart(node, queryStart));
     }
 
-    private WindowAggregateOperator(PlanNode.WindowAggregate node, @Nullable SharedAggregation sharedAggregation, Aggregation aggregation, long minWindowStart) {
-this.sharedAggregation = sharedAggregation;
+    private WindowAggregateOperator(
+            PlanNode.WindowAggregate node,
+            @Nullable SharedAggregation sharedAggregation,
+            Aggregation aggregation,
+            long minWindowStart) {
+        this.sharedAggregation = sharedAggregation;
         this.node = node;
         this.aggregation = aggregation;
         this.minWindowStart = minWindowStart;
         paneWidth = Timestamps.computeGcd(node.slide(), node.size());
         openPanes = new TimeBuckets<>(node.timeColumn(), paneWidth, this::createPane);
         sealedPanes = new PaneTree(aggregation, paneWidth, node.size());
-        
     }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        openPanes.addRows(batch); }
+        openPanes.addRows(batch);
+    }
 
-@Override
-public Batch takeRows(Batch tableRows) {
-SharedAggregation.Reduction reduction = sharedAggregation == null ? null : sharedAggregation.findReduction(tableRows);
-if (reduction == null) { return tableRows; }
-for (Batch states : reduction.statesByPane()) {
-openPanes.updateBucket(states.getLongs(0)[0], pane -> pane.importState(states));
-}
-return reduction.otherRows();
-}
+    @Override
+    public Batch takeRows(Batch tableRows) {
+        SharedAggregation.Reduction reduction =
+                sharedAggregation == null ? null : sharedAggregation.findReduction(tableRows);
+        if (reduction == null) {
+            return tableRows;
+        }
+        for (Batch states : reduction.statesByPane()) {
+            openPanes.updateBucket(states.getLongs(0)[0], pane -> pane.importState(states));
+        }
+        return reduction.otherRows();
+    }
 
-/** Adds rows to the pane at {@code start}, without reading their time column. */
-void addToPane(long start, Batch batch, RowSelection selection) {
-openPanes.updateBucket(start, pane -> pane.addRows(batch, selection));
-}
+    /** Adds rows to the pane at {@code start}, without reading their time column. */
+    void addToPane(long start, Batch batch, RowSelection selection) {
+        openPanes.updateBucket(start, pane -> pane.addRows(batch, selection));
+    }
 
     @Override
     public void acceptSelection(Batch batch, RowSelection selection) {
@@ -84,7 +95,7 @@ openPanes.updateBucket(start, pane -> pane.addRows(batch, selection));
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        
+
         long endLimit = Timestamps.subtract(boundary, node.delay());
         openPanes.removeBefore(
                 Timestamps.subtract(endLimit, paneWidth), (start, pane) -> completePane(start, pane, output));
@@ -97,8 +108,9 @@ openPanes.updateBucket(start, pane -> pane.addRows(batch, selection));
 
     @Override
     public WindowAggregateOperator fork() {
-        WindowAggregateOperator copy = new WindowAggregateOperator(node, sharedAggregation, aggregation, minWindowStart);
-copy.expectedGroupCount = expectedGroupCount;
+        WindowAggregateOperator copy =
+                new WindowAggregateOperator(node, sharedAggregation, aggregation, minWindowStart);
+        copy.expectedGroupCount = expectedGroupCount;
         copy.openPanes.copyFrom(openPanes);
         copy.sealedPanes.copyFrom(sealedPanes);
         copy.errorCount = errorCount;

@@ -56,10 +56,12 @@ public final class AdaptiveFilter {
     /** Writes the rows in {@code [from, to)} that satisfy the predicate to {@code rows}, and returns their count. */
     public int selectRows(Batch batch, int from, int to, int[] rows) {
         if (steps.length == 0) {
-for (int row = from; row < to; row++) { rows[row - from] = row; }
-return to - from;
-}
-RowPairs selection = new RowPairs(rows, NO_ROWS);
+            for (int row = from; row < to; row++) {
+                rows[row - from] = row;
+            }
+            return to - from;
+        }
+        RowPairs selection = new RowPairs(rows, NO_ROWS);
         Threshold threshold = steps[0].conjunct.threshold();
         int candidateCount = threshold == null ? -1 : ThresholdCache.findCandidates(threshold, batch, from, to, rows);
         int count = candidateCount < 0
@@ -75,16 +77,16 @@ RowPairs selection = new RowPairs(rows, NO_ROWS);
     }
 
     /** Passes the rows that satisfy the predicate to {@code consumer}, in blocks that stay in the CPU cache between conjuncts. */
-public void selectBlocks(Batch batch, Consumer<RowSelection> consumer) {
-RowSelection.forEachBlock(batch.rowCount(), (from, to, rows) -> selectRows(batch, from, to, rows), consumer);
-}
+    public void selectBlocks(Batch batch, Consumer<RowSelection> consumer) {
+        RowSelection.forEachBlock(batch.rowCount(), (from, to, rows) -> selectRows(batch, from, to, rows), consumer);
+    }
 
-/** Keeps those of {@code rows[0..count)} that satisfy the predicate, in order, and returns their count. */
-public int filterRows(Batch batch, int[] rows, int count) {
-return applySteps(0, Kernel.Loop.SELECTION, batch, batch, count, new RowPairs(rows, NO_ROWS));
-}
+    /** Keeps those of {@code rows[0..count)} that satisfy the predicate, in order, and returns their count. */
+    public int filterRows(Batch batch, int[] rows, int count) {
+        return applySteps(0, Kernel.Loop.SELECTION, batch, batch, count, new RowPairs(rows, NO_ROWS));
+    }
 
-/** Keeps those of the first {@code count} pairs that satisfy the condition, in order, and returns their count. */
+    /** Keeps those of the first {@code count} pairs that satisfy the condition, in order, and returns their count. */
     public int selectPairs(Batch left, Batch right, RowPairs pairs, int count) {
         int passCount = applySteps(0, Kernel.Loop.PAIRS, left, right, count, pairs);
         countInputRows(count);

@@ -53,14 +53,15 @@ public final class CompiledCondition {
             boolean hasBranchFreeForm,
             @Nullable Threshold threshold,
             @Nullable DoubleInterval interval) {
-boolean implies(Conjunct other) {
-return term.equals(other.term) || (interval != null && other.interval != null && other.interval.contains(interval));
-}
-}
+        boolean implies(Conjunct other) {
+            return term.equals(other.term)
+                    || (interval != null && other.interval != null && other.interval.contains(interval));
+        }
+    }
 
     public static final CompiledCondition TRUE = new CompiledCondition(List.of());
 
-private final List<Conjunct> conjuncts;
+    private final List<Conjunct> conjuncts;
 
     private CompiledCondition(List<Conjunct> conjuncts) {
         this.conjuncts = conjuncts;
@@ -124,38 +125,42 @@ private final List<Conjunct> conjuncts;
     }
 
     /** Returns whether all conjuncts are cheap and unable to fail, so that testing more or fewer rows has no effect. */
-public boolean isReorderable() {
-return conjuncts.stream().allMatch(conjunct -> conjunct.tier() == Tier.REORDERABLE);
-}
+    public boolean isReorderable() {
+        return conjuncts.stream().allMatch(conjunct -> conjunct.tier() == Tier.REORDERABLE);
+    }
 
-/** Returns true only if every row that satisfies this predicate satisfies {@code other}. */
-public boolean implies(CompiledCondition other) {
-for (Conjunct conjunct : other.conjuncts) {
-if (!impliesConjunct(conjunct)) { return false; }
-}
-return true;
-}
+    /** Returns true only if every row that satisfies this predicate satisfies {@code other}. */
+    public boolean implies(CompiledCondition other) {
+        for (Conjunct conjunct : other.conjuncts) {
+            if (!impliesConjunct(conjunct)) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-/** Returns the conjunction of two {@linkplain #isReorderable reorderable} predicates. It {@linkplain #implies implies} both. */
-public CompiledCondition intersect(CompiledCondition other) {
-List<Conjunct> result = new ArrayList<>(conjuncts);
-for (Conjunct conjunct : other.conjuncts) {
-if (!impliesConjunct(conjunct)) {
-result.removeIf(conjunct::implies);
-result.add(conjunct);
-}
-}
-return new CompiledCondition(result);
-}
+    /** Returns the conjunction of two {@linkplain #isReorderable reorderable} predicates. It {@linkplain #implies implies} both. */
+    public CompiledCondition intersect(CompiledCondition other) {
+        List<Conjunct> result = new ArrayList<>(conjuncts);
+        for (Conjunct conjunct : other.conjuncts) {
+            if (!impliesConjunct(conjunct)) {
+                result.removeIf(conjunct::implies);
+                result.add(conjunct);
+            }
+        }
+        return new CompiledCondition(result);
+    }
 
-private boolean impliesConjunct(Conjunct other) {
-for (Conjunct conjunct : conjuncts) {
-if (conjunct.implies(other)) { return true; }
-}
-return false;
-}
+    private boolean impliesConjunct(Conjunct other) {
+        for (Conjunct conjunct : conjuncts) {
+            if (conjunct.implies(other)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-public AdaptiveFilter createFilter(FailureListener failures) {
+    public AdaptiveFilter createFilter(FailureListener failures) {
         return new AdaptiveFilter(conjuncts, failures);
     }
 

@@ -41,10 +41,12 @@ record DoubleInterval(int column, long firstRank, long lastRank) {
     }
 
     boolean contains(DoubleInterval other) {
-return column == other.column && Long.compareUnsigned(firstRank, other.firstRank) <= 0 && Long.compareUnsigned(other.lastRank, lastRank) <= 0;
-}
+        return column == other.column
+                && Long.compareUnsigned(firstRank, other.firstRank) <= 0
+                && Long.compareUnsigned(other.lastRank, lastRank) <= 0;
+    }
 
-boolean canFilter(Batch batch) {
+    boolean canFilter(Batch batch) {
         return batch.getColumn(column) instanceof Column.Doubles doubles && doubles.nulls() == null;
     }
 

@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Expression {
     DataType type();
 
-/** Returns the index of each column reference in this expression. */
-default IntStream streamColumns() {
-return switch (this) {
-case ColumnReference reference -> IntStream.of(reference.index());
-case Call call -> call.arguments().stream().flatMapToInt(Expression::streamColumns);
-case Literal _ -> IntStream.empty();
-};
-}
+    /** Returns the index of each column reference in this expression. */
+    default IntStream streamColumns() {
+        return switch (this) {
+            case ColumnReference reference -> IntStream.of(reference.index());
+            case Call call -> call.arguments().stream().flatMapToInt(Expression::streamColumns);
+            case Literal _ -> IntStream.empty();
+        };
+    }
 
     /** An input column. In a join condition, the right input's columns follow the left input's. */
     record ColumnReference(int index, DataType type) implements Expression {}

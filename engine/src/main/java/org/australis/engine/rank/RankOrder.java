@@ -64,12 +64,12 @@ public final class RankOrder {
     long[] computePrefixes(Batch batch) {
         long[] prefixes = new long[batch.rowCount()];
         RowSelection.forEachBlock(prefixes.length, selection -> {
-try (ScratchArrays scratch = new ScratchArrays(selection.count(), false)) {
-long[] blockPrefixes = scratch.acquireLongs();
-computePrefixes(batch, selection.rows(), selection.count(), blockPrefixes);
-System.arraycopy(blockPrefixes, 0, prefixes, selection.rows()[0], selection.count());
-}
-});
+            try (ScratchArrays scratch = new ScratchArrays(selection.count(), false)) {
+                long[] blockPrefixes = scratch.acquireLongs();
+                computePrefixes(batch, selection.rows(), selection.count(), blockPrefixes);
+                System.arraycopy(blockPrefixes, 0, prefixes, selection.rows()[0], selection.count());
+            }
+        });
         return prefixes;
     }
 

@@ -19,15 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes {@link PlanNode.TopN}, with one table for each value of the time column. */
 public final class TopNOperator implements Operator, TableReader {
-private final @Nullable TopNPruner pruner;
+    private final @Nullable TopNPruner pruner;
     private final PlanNode.TopN node;
     private final TimeBuckets<TopNTable> tables;
 
-    public TopNOperator(PlanNode.TopN node) { this(node, null); }
+    public TopNOperator(PlanNode.TopN node) {
+        this(node, null);
+    }
 
-/** {@code pruner} is null unless the operator is the last of a scan. */
-public TopNOperator(PlanNode.TopN node, @Nullable TopNPruner pruner) {
-this.pruner = pruner;
+    /** {@code pruner} is null unless the operator is the last of a scan. */
+    public TopNOperator(PlanNode.TopN node, @Nullable TopNPruner pruner) {
+        this.pruner = pruner;
         this.node = node;
         RankOrder order = new RankOrder(node.order());
         List<PhysicalType> keyTypes = KeyTable.listTypes(node.input().schema(), node.keys());
@@ -35,9 +37,13 @@ this.pruner = pruner;
         tables = new TimeBuckets<>(node.time().index(), 1, () -> new TopNTable(node, schema, order, keyTypes));
     }
 
-    @Override public Batch takeRows(Batch tableRows) { return pruner == null ? tableRows : pruner.selectCandidates(tableRows, tables); }
+    @Override
+    public Batch takeRows(Batch tableRows) {
+        return pruner == null ? tableRows : pruner.selectCandidates(tableRows, tables);
+    }
 
-@Override public void accept(int port, Batch batch, Consumer<Batch> output) {
+    @Override
+    public void accept(int port, Batch batch, Consumer<Batch> output) {
         if (node.limit() > 0) {
             tables.addRows(batch);
         }

@@ -28,11 +28,11 @@ public final class TopNPruner {
     private static final int BLOCK_ROW_COUNT = 32;
 
     /** The input of the top-N, with the time of the row in the columns of window bounds. */
-private final TableView view;
+    private final TableView view;
 
     private final List<PhysicalType> keyTypes;
-private final long windowSize;
-private final int tableTimeColumn;
+    private final long windowSize;
+    private final int tableTimeColumn;
     private final RankOrder order;
 
     /** The keys that are no window bounds. */
@@ -54,36 +54,52 @@ private final int tableTimeColumn;
     private record Slot(WeakValue<Summary> summary) {}
 
     /** {@code windowColumns} has the column of {@code window} for each input column of {@code node}. */
-private TopNPruner(PlanNode.TopN node, List<Integer> windowColumns, PlanNode.WindowAssign window, TableView table) {
-int startColumn = table.columns().size();
-windowSize = window.size();
-tableTimeColumn = table.columns().get(window.timeColumn());
-view = new TableView(table.filter(), windowColumns.stream().map(column -> column < startColumn ? table.columns().get(column) : tableTimeColumn).toList(), table.filterColumns());
-order = new RankOrder(node.order());
-keys = node.keys().stream().filter(key -> windowColumns.get(key) < startColumn).toList();
-keyTypes = KeyTable.listTypes(node.input().schema(), keys);
-timeOffset = windowColumns.get(node.time().index()) == startColumn ? 0 : windowSize;
-memoKey = List.of("prefixes", view.columns(), keys, node.order().getFirst()).toString().intern();
-}
+    private TopNPruner(PlanNode.TopN node, List<Integer> windowColumns, PlanNode.WindowAssign window, TableView table) {
+        int startColumn = table.columns().size();
+        windowSize = window.size();
+        tableTimeColumn = table.columns().get(window.timeColumn());
+        view = new TableView(
+                table.filter(),
+                windowColumns.stream()
+                        .map(column -> column < startColumn ? table.columns().get(column) : tableTimeColumn)
+                        .toList(),
+                table.filterColumns());
+        order = new RankOrder(node.order());
+        keys = node.keys().stream()
+                .filter(key -> windowColumns.get(key) < startColumn)
+                .toList();
+        keyTypes = KeyTable.listTypes(node.input().schema(), keys);
+        timeOffset = windowColumns.get(node.time().index()) == startColumn ? 0 : windowSize;
+        memoKey = List.of("prefixes", view.columns(), keys, node.order().getFirst())
+                .toString()
+                .intern();
+    }
 
-/** Returns null unless {@code node} ranks tumbling windows of a {@link TableView} by one of its columns. */
-public static @Nullable TopNPruner tryCreate(PlanNode.TopN node) {
-PlanNode input = node.input();
-List<Integer> windowColumns = IntStream.range(0, input.schema().size()).boxed().toList();
-if (input instanceof PlanNode.Calc calc && calc.predicate() == null) {
-windowColumns = TableView.findPickedColumns(calc);
-input = calc.input();
-}
-if (windowColumns == null || !(input instanceof PlanNode.WindowAssign window) || window.slide() != window.size() || node.order().isEmpty()) {
-return null;
-}
-TableView table = TableView.matchPlan(window.input());
-int startColumn = window.input().schema().size();
-return table != null && windowColumns.get(node.time().index()) >= startColumn && windowColumns.get(node.order().getFirst().column()) < startColumn
- ? new TopNPruner(node, windowColumns, window, table) : null;
-}
+    /** Returns null unless {@code node} ranks tumbling windows of a {@link TableView} by one of its columns. */
+    public static @Nullable TopNPruner tryCreate(PlanNode.TopN node) {
+        PlanNode input = node.input();
+        List<Integer> windowColumns =
+                IntStream.range(0, input.schema().size()).boxed().toList();
+        if (input instanceof PlanNode.Calc calc && calc.predicate() == null) {
+            windowColumns = TableView.findPickedColumns(calc);
+            input = calc.input();
+        }
+        if (windowColumns == null
+                || !(input instanceof PlanNode.WindowAssign window)
+                || window.slide() != window.size()
+                || node.order().isEmpty()) {
+            return null;
+        }
+        TableView table = TableView.matchPlan(window.input());
+        int startColumn = window.input().schema().size();
+        return table != null
+                        && windowColumns.get(node.time().index()) >= startColumn
+                        && windowColumns.get(node.order().getFirst().column()) < startColumn
+                ? new TopNPruner(node, windowColumns, window, table)
+                : null;
+    }
 
-/** Returns at least those of {@code tableRows} that can enter {@code tables}. */
+    /** Returns at least those of {@code tableRows} that can enter {@code tables}. */
     Batch selectCandidates(Batch tableRows, TimeBuckets<TopNTable> tables) {
         if (tableRows.rowCount() < BatchMemo.MIN_ROW_COUNT) {
             return tableRows;
@@ -94,7 +110,9 @@ return table != null && windowColumns.get(node.time().index()) >= startColumn &&
             return tableRows;
         }
         List<TopNTable> windowTables = new ArrayList<>();
-        for (long start = times.findFirstIntervalStart(windowSize); start <= times.max(); start = Timestamps.add(start, windowSize)) {
+        for (long start = times.findFirstIntervalStart(windowSize);
+                start <= times.max();
+                start = Timestamps.add(start, windowSize)) {
             TopNTable table = tables.findBucket(start + timeOffset);
             if (table == null || table.getPartitionCount() > MAX_PARTITION_COUNT) {
                 return tableRows;
@@ -106,7 +124,8 @@ return table != null && windowColumns.get(node.time().index()) >= startColumn &&
                 .getOrCompute(() -> summarizeRows(view.projectRows(tableRows)));
         long maxPrefix = windowTables.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
         for (TopNTable table : windowTables) {
-            maxPrefix = Math.max(maxPrefix, table.findMaxThresholdPrefix(summary.partitions(), keys, summary.keyHashes()));
+            maxPrefix =
+                    Math.max(maxPrefix, table.findMaxThresholdPrefix(summary.partitions(), keys, summary.keyHashes()));
         }
         return maxPrefix == Long.MAX_VALUE ? tableRows : selectRows(tableRows, summary, maxPrefix);
     }
@@ -125,7 +144,9 @@ return table != null && windowColumns.get(node.time().index()) >= startColumn &&
         long[] minPrefixes = new long[Math.ceilDiv(prefixes.length, BLOCK_ROW_COUNT)];
         for (int block = 0; block < minPrefixes.length; block++) {
             long minPrefix = Long.MAX_VALUE;
-            for (int row = block * BLOCK_ROW_COUNT, end = Math.min(prefixes.length, row + BLOCK_ROW_COUNT); row < end; row++) {
+            for (int row = block * BLOCK_ROW_COUNT, end = Math.min(prefixes.length, row + BLOCK_ROW_COUNT);
+                    row < end;
+                    row++) {
                 minPrefix = Math.min(minPrefix, prefixes[row]);
             }
             minPrefixes[block] = minPrefix;

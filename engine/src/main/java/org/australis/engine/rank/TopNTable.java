@@ -50,8 +50,8 @@ final class TopNTable implements BucketState {
 
     private long[] thresholdPrefixes = {};
 
-/** The partitions that have a threshold, by the hash of their keys. Null until it is needed after a compaction. */
-private @Nullable Long2IntMap partitionsByHash;
+    /** The partitions that have a threshold, by the hash of their keys. Null until it is needed after a compaction. */
+    private @Nullable Long2IntMap partitionsByHash;
 
     TopNTable(PlanNode.TopN node, Schema inputSchema, RankOrder order, List<PhysicalType> keyTypes) {
         this.node = node;
@@ -102,38 +102,46 @@ private @Nullable Long2IntMap partitionsByHash;
         importState(((TopNTable) source).candidates.build());
     }
 
-    int getPartitionCount() { return partitions.size(); }
+    int getPartitionCount() {
+        return partitions.size();
+    }
 
-/**
- * Returns a prefix beyond which the partitions of {@code rows} reject every row, or {@code Long.MAX_VALUE}.
- *
- * @param keys the key columns that are not constant in this table; the same in every call
- */
-long findMaxThresholdPrefix(Batch rows, List<Integer> keys, long[] keyHashes) {
-if (partitionsByHash == null) {
-partitionsByHash = new Long2IntOpenHashMap(partitions.size());
-long[] retainedHashes = RowHash.hashKeys(retained, keys);
-for (int partition = 0; partition < partitions.size(); partition++) {
-if (thresholdRows[partition] >= 0) { partitionsByHash.put(retainedHashes[thresholdRows[partition]], partition); }
-}
-}
-long maxPrefix = Long.MIN_VALUE;
-for (int row = 0; row < keyHashes.length; row++) {
-int partition = partitionsByHash.getOrDefault(keyHashes[row], -1);
-if (partition < 0 || !hasEqualKeys(rows, row, thresholdRows[partition], keys)) { return Long.MAX_VALUE; }
-maxPrefix = Math.max(maxPrefix, thresholdPrefixes[partition]);
-}
-return maxPrefix;
-}
+    /**
+     * Returns a prefix beyond which the partitions of {@code rows} reject every row, or {@code Long.MAX_VALUE}.
+     *
+     * @param keys the key columns that are not constant in this table; the same in every call
+     */
+    long findMaxThresholdPrefix(Batch rows, List<Integer> keys, long[] keyHashes) {
+        if (partitionsByHash == null) {
+            partitionsByHash = new Long2IntOpenHashMap(partitions.size());
+            long[] retainedHashes = RowHash.hashKeys(retained, keys);
+            for (int partition = 0; partition < partitions.size(); partition++) {
+                if (thresholdRows[partition] >= 0) {
+                    partitionsByHash.put(retainedHashes[thresholdRows[partition]], partition);
+                }
+            }
+        }
+        long maxPrefix = Long.MIN_VALUE;
+        for (int row = 0; row < keyHashes.length; row++) {
+            int partition = partitionsByHash.getOrDefault(keyHashes[row], -1);
+            if (partition < 0 || !hasEqualKeys(rows, row, thresholdRows[partition], keys)) {
+                return Long.MAX_VALUE;
+            }
+            maxPrefix = Math.max(maxPrefix, thresholdPrefixes[partition]);
+        }
+        return maxPrefix;
+    }
 
-private boolean hasEqualKeys(Batch rows, int row, int retainedRow, List<Integer> keys) {
-for (int key : keys) {
-if (RowOrder.compareValues(rows.getColumn(key), row, retained.getColumn(key), retainedRow) != 0) { return false; }
-}
-return true;
-}
+    private boolean hasEqualKeys(Batch rows, int row, int retainedRow, List<Integer> keys) {
+        for (int key : keys) {
+            if (RowOrder.compareValues(rows.getColumn(key), row, retained.getColumn(key), retainedRow) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-Batch buildResults(long resultTime) {
+    Batch buildResults(long resultTime) {
         compactCandidates();
         int rowCount = retained.rowCount();
         List<Column> columns = new ArrayList<>(Arrays.asList(retained.columns()));
@@ -219,7 +227,7 @@ Batch buildResults(long resultTime) {
             }
         }
         partitionsByHash = null;
-retained = batch.gather(retainedRows, candidatePartitions.size());
+        retained = batch.gather(retainedRows, candidatePartitions.size());
         candidates = new BatchBuilder(batch, rows.length);
         candidates.appendRange(retained, 0, retained.rowCount());
     }

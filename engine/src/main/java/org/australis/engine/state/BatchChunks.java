@@ -62,16 +62,18 @@ public final class BatchChunks {
     }
 
     /** Returns the rows whose indexes satisfy {@code predicate}, which is {@code batch} itself if all do. */
-public static Batch filterRows(Batch batch, IntPredicate predicate) {
-int[] rows = new int[batch.rowCount()];
-int count = 0;
-for (int row = 0; row < rows.length; row++) {
-if (predicate.test(row)) { rows[count++] = row; }
-}
-return count == rows.length ? batch : batch.gather(rows, count);
-}
+    public static Batch filterRows(Batch batch, IntPredicate predicate) {
+        int[] rows = new int[batch.rowCount()];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            if (predicate.test(row)) {
+                rows[count++] = row;
+            }
+        }
+        return count == rows.length ? batch : batch.gather(rows, count);
+    }
 
-/** Returns an array of {@code rowCount} equal timestamps. */
+    /** Returns an array of {@code rowCount} equal timestamps. */
     public static long[] repeatTime(long time, int rowCount) {
         return Column.Longs.repeatValue(time, rowCount).values();
     }

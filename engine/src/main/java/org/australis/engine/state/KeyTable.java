@@ -45,8 +45,10 @@ public final class KeyTable {
     }
 
     /** Copies the keys of {@code source}, which has the same types, into this empty table. They keep their ids, and share their text. */
-public void copyFrom(KeyTable source) {
-for (int index = 0; index < codecs.length; index++) { codecs[index].copyFrom(source.codecs[index]); }
+    public void copyFrom(KeyTable source) {
+        for (int index = 0; index < codecs.length; index++) {
+            codecs[index].copyFrom(source.codecs[index]);
+        }
         keys.words = source.keys.words.clone();
         keys.capacity = source.keys.capacity;
         keys.size = source.keys.size;

@@ -3,7 +3,6 @@ package org.australis.engine.state;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -45,11 +44,16 @@ public final class TimeBuckets<S extends BucketState> {
     }
 
     public void addRows(Batch batch, RowSelection selection) {
-        routeRows(batch.getLongs(timeColumn), width, selection, (start, rows) -> updateBucket(start, state -> state.addRows(batch, rows)));
-}
+        routeRows(
+                batch.getLongs(timeColumn),
+                width,
+                selection,
+                (start, rows) -> updateBucket(start, state -> state.addRows(batch, rows)));
+    }
 
-/** Divides {@code selection} into parts whose {@code times} are in one bucket of {@code width}. */
-public static void routeRows(long[] times, long width, RowSelection selection, BucketConsumer<RowSelection> consumer) {
+    /** Divides {@code selection} into parts whose {@code times} are in one bucket of {@code width}. */
+    public static void routeRows(
+            long[] times, long width, RowSelection selection, BucketConsumer<RowSelection> consumer) {
         long firstStart = alignTime(times[selection.rows()[0]], width);
         if (findRunEnd(times, selection, 0, firstStart, width) == selection.count()) {
             consumer.accept(firstStart, selection);
@@ -96,11 +100,11 @@ public static void routeRows(long[] times, long width, RowSelection selection, B
     }
 
     /** Returns the bucket at {@code start}, which the caller must not resize, or null. */
-public @Nullable S findBucket(long start) { return buckets.get(start); }
+    public @Nullable S findBucket(long start) {
+        return buckets.get(start);
+    }
 
-
-
-/** Copies the buckets of {@code source} into this empty instance. */
+    /** Copies the buckets of {@code source} into this empty instance. */
     public void copyFrom(TimeBuckets<S> source) {
         source.buckets.forEach((start, state) -> updateBucket(start, copy -> copy.copyFrom(state)));
     }
@@ -141,8 +145,6 @@ public @Nullable S findBucket(long start) { return buckets.get(start); }
         return count;
     }
 
-    
-
     private Batch exportBucket(S state) {
         totalBytes -= state.estimateBytes();
         Batch snapshot = state.exportState();
@@ -151,7 +153,7 @@ public @Nullable S findBucket(long start) { return buckets.get(start); }
     }
 
     /** Applies {@code update} to the bucket at {@code start}, which is created if needed. */
-public void updateBucket(long start, Consumer<S> update) {
+    public void updateBucket(long start, Consumer<S> update) {
         S state = buckets.get(start);
         if (state == null) {
             state = stateFactory.get();

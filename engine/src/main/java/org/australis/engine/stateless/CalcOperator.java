@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * and none if it computes no column and its consumer is a {@link SelectionReader}.
  */
 public final class CalcOperator implements StatelessOperator {
-    
 
     private static final long MAX_COMPUTED_BYTES = 4 << 20;
 
@@ -67,12 +66,15 @@ public final class CalcOperator implements StatelessOperator {
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        if (filter == null) { emitAllRows(batch, output); } else {
-filter.selectBlocks(batch, selection -> emitSelectedRows(batch, selection.rows(), selection.count(), output));
-}
-}
+        if (filter == null) {
+            emitAllRows(batch, output);
+        } else {
+            filter.selectBlocks(
+                    batch, selection -> emitSelectedRows(batch, selection.rows(), selection.count(), output));
+        }
+    }
 
-private void emitAllRows(Batch batch, Consumer<Batch> output) {
+    private void emitAllRows(Batch batch, Consumer<Batch> output) {
         try (ScratchArrays scratch = new ScratchArrays(batch.rowCount(), program.isOutputRetained())) {
             Batch result = tryProjectRows(batch.rowCount(), batch.times(), batch.columns(), scratch);
             if (result != null) {

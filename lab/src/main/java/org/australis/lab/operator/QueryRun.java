@@ -45,8 +45,7 @@ final class QueryRun {
         this.query = query;
         this.plan = plan;
         for (int index = 0; index < plan.scans().size(); index++) {
-            scans.add(PipelineCompiler.compileScan(plan, index, options)
-                    .create());
+            scans.add(PipelineCompiler.compileScan(plan, index, options).create());
         }
         for (QueryPlan.Stage stage : plan.stages()) {
             stages.add(PipelineCompiler.compile(stage.root(), options).create());
