@@ -2,6 +2,7 @@ package org.australis.sql;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
@@ -26,13 +27,25 @@ public final class LocalQuery {
     private final List<List<Pipeline>> partitionsByStage = new ArrayList<>();
 
     public LocalQuery(QueryPlan plan, PipelineOptions options) {
+        this(plan, options, index -> PipelineCompiler.compileScan(plan, index, options));
+    }
+
+    /** Creates a query whose scans neither skip nor share work, as an independent check of those that do. */
+    public static LocalQuery createReference(QueryPlan plan, PipelineOptions options) {
+        return new LocalQuery(
+                plan,
+                options,
+                index -> PipelineCompiler.compile(plan.scans().get(index).root(), options));
+    }
+
+    private LocalQuery(QueryPlan plan, PipelineOptions options, IntFunction<PipelineFactory> scanCompiler) {
         this.plan = plan;
         start = options.queryStart();
         scanStarts = IntStream.range(0, plan.scans().size())
                 .mapToLong(scan -> plan.computeInputStart(new QueryPlan.StageInput(true, scan), options.queryStart()))
                 .toArray();
         for (int index = 0; index < plan.scans().size(); index++) {
-            scans.add(PipelineCompiler.compileScan(plan, index, options).create());
+            scans.add(scanCompiler.apply(index).create());
         }
         for (QueryPlan.Stage stage : plan.stages()) {
             PipelineFactory factory = PipelineCompiler.compile(stage.root(), options);

@@ -109,7 +109,7 @@ final class SealedStates {
     }
 
     long estimateBytes() {
-        long total = requiredStates.length + PART_OVERHEAD_BYTES;
+        long total = (long) requiredStates.length + PART_OVERHEAD_BYTES;
         for (DependentStates part : dependentParts) {
             total += part.encodedStates().length
                     + (long) Character.BYTES * part.keyHashes().length

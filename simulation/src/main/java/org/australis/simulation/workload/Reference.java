@@ -155,7 +155,8 @@ public final class Reference {
 
     private static List<Row> runPlan(QueryPlan plan, long start, Function<String, List<Batch>> batchesByTable) {
         Map<String, Batch> referenceTables = Map.of(InputData.LABELS, InputData.createLabels());
-        LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, referenceTables, Long.MAX_VALUE));
+        LocalQuery query =
+                LocalQuery.createReference(plan, new PipelineOptions(start, referenceTables, Long.MAX_VALUE));
         for (String table : InputData.listTables(0)) {
             query.accept(table, Batch.concatenate(batchesByTable.apply(table)));
         }

@@ -99,8 +99,8 @@ public final class ReferenceResults {
                 Map.of(SkyWatchWorkload.KNOWN_SOURCES_TABLE, input.traffic().getKnownSources()),
                 Long.MAX_VALUE);
         return views.stream()
-                .map(view ->
-                        new Execution(query, view, plan.schema(), new LocalQuery(plan, options), new ArrayList<>()))
+                .map(view -> new Execution(
+                        query, view, plan.schema(), LocalQuery.createReference(plan, options), new ArrayList<>()))
                 .toList();
     }
 
