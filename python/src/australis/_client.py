@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import asdict, dataclass, replace
@@ -28,6 +29,7 @@ from australis._writer import Writer
 if TYPE_CHECKING:
     from astropy.table import Table
 
+_STREAM_VERSION_PATTERN = re.compile(r"stream_version=\d+$")
 _DEFAULT_TIMEOUT_SECONDS = 60.0
 
 
@@ -60,8 +62,17 @@ class Client:
         """Run statements in order. After an `unavailable` error, any prefix of them may have taken effect."""
         version = self._transport.request_json("/v1/catalog")["version"]
         path = f"/v1/sql?catalog_version={version}"
-        response = self._transport.request_json(path, sql.encode(), idempotent=False, read_timeout=300)
+        try:
+            response = self._post_sql(path, sql)
+        except AustralisError as error:
+            confirmation = _STREAM_VERSION_PATTERN.search(error.message)
+            if error.code != "conflict" or confirmation is None:
+                raise
+            response = self._post_sql(f"{path}&{confirmation.group()}", sql)
         return [SqlResult(result["message"], result["columns"], result["rows"]) for result in response["results"]]
+
+    def _post_sql(self, path: str, sql: str) -> dict[str, Any]:
+        return self._transport.request_json(path, sql.encode(), idempotent=False, read_timeout=300)
 
     def get_status(self, query: str | None = None) -> dict[str, Any]:
         """Return the status of the cluster, or of `query`, as in the HTTP API."""

@@ -24,8 +24,7 @@ export function createSqlEditor() {
     button.disabled = true;
     output.replaceChildren("Running…");
     try {
-      const { version } = await (await sendRequest("v1/catalog", {})).json();
-      const response = await sendRequest(`v1/sql?catalog_version=${version}`, { method: "POST", body: editor.value });
+      const response = await postSql(editor.value);
       output.replaceChildren(...(await response.json()).results.map(createResult));
     } catch (error) {
       output.replaceChildren(createError(error));
@@ -34,6 +33,26 @@ export function createSqlEditor() {
     button.disabled = false;
   };
   return createSection("SQL", "wide", editor, createElement("p", {}, button), output);
+}
+
+/**
+ * Repeats the request once if the node asks to confirm a stream statement.
+ * @param {string} sql
+ */
+async function postSql(sql) {
+  const { version } = await (await sendRequest("v1/catalog", {})).json();
+  const path = `v1/sql?catalog_version=${version}`;
+  const options = { method: "POST", body: sql };
+  try {
+    return await sendRequest(path, options);
+  } catch (error) {
+    const isConflict = error instanceof Error && error.cause === "conflict";
+    const confirmation = isConflict && error.message.match(/stream_version=\d+$/);
+    if (!confirmation) {
+      throw error;
+    }
+    return sendRequest(`${path}&${confirmation[0]}`, options);
+  }
 }
 
 /**

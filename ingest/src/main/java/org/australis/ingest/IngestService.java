@@ -109,7 +109,9 @@ public final class IngestService implements LocalPartitions {
         rpc.register(
                 StreamMethods.ABANDON_HOLES,
                 holes -> coordinate(holes.id(), coordinator -> coordinator.abandonHoles(holes)));
-        rpc.register(StreamMethods.GET_STATE_VERSION, id -> coordinate(id, StreamCoordinator::getStateVersion));
+        rpc.register(
+                StreamMethods.GET_STATE_VERSION,
+                request -> coordinate(request.id(), coordinator -> coordinator.getStateVersion(request)));
         rpc.register(
                 StreamMethods.CHANGE_STATE,
                 request -> coordinate(request.id(), coordinator -> coordinator.changeState(request)));

@@ -6,11 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
@@ -39,12 +39,19 @@ public final class StreamAdministration {
     private final RegionTopology topology;
     private final PartitionCaller caller;
     private final CallerCheck callerCheck;
+    private final Optional<StreamVersionGuard> versionGuard;
 
     public StreamAdministration(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
-        this(endpoint, catalog, topology, CallerCheck.LOCAL);
+        this(endpoint, catalog, topology, CallerCheck.LOCAL, null);
     }
 
-    private StreamAdministration(Endpoint endpoint, Catalog catalog, RegionTopology topology, CallerCheck callerCheck) {
+    private StreamAdministration(
+            Endpoint endpoint,
+            Catalog catalog,
+            RegionTopology topology,
+            CallerCheck callerCheck,
+            @Nullable StreamVersionGuard versionGuard) {
+        this.versionGuard = Optional.ofNullable(versionGuard);
         this.callerCheck = callerCheck;
         this.endpoint = endpoint;
         this.catalog = catalog;
@@ -52,9 +59,21 @@ public final class StreamAdministration {
         caller = new PartitionCaller(endpoint, catalog);
     }
 
-    /** Returns an instance that changes only a state which it has read before {@code check} passed. */
-    public StreamAdministration withCallerCheck(CallerCheck check) {
-        return new StreamAdministration(endpoint, catalog, topology, check);
+    /** Returns an instance that changes only a state which it has read before {@code check} passed, and that {@code guard} admits. */
+    public StreamAdministration withCallerCheck(CallerCheck check, @Nullable StreamVersionGuard guard) {
+        return new StreamAdministration(endpoint, catalog, topology, check, guard);
+    }
+
+    /** Gives the guard the versions of the streams that a statement will change to {@code state}, which is null for ABANDON HOLES. */
+    public CompletableFuture<List<Void>> recordVersions(
+            Map<String, List<String>> namesByTable, @Nullable StreamState state) {
+        return callPrimaries(
+                namesByTable,
+                state,
+                request -> caller.call(request.id(), StreamMethods.GET_STATE_VERSION, request, STATE_TIMEOUT_NANOS)
+                        .thenAccept(version -> versionGuard
+                                .orElseThrow()
+                                .recordVersions(request.id().table(), version.versionsByStream(), state)));
     }
 
     /** Creates all of the streams or none, and returns them with their resolved starts. */
@@ -104,6 +123,7 @@ public final class StreamAdministration {
                 request -> caller.call(request.id(), StreamMethods.LIST_HOLES, request, STATE_TIMEOUT_NANOS)
                         .thenCompose(holes -> callerCheck
                                 .requireWaiting()
+                                .thenRun(() -> versionGuard.ifPresent(guard -> guard.requireKnownHoles(holes)))
                                 .thenCompose(_ -> caller.call(
                                         request.id(), StreamMethods.ABANDON_HOLES, holes, STATE_TIMEOUT_NANOS))));
     }
@@ -130,19 +150,33 @@ public final class StreamAdministration {
     /** A compare-and-set, which is repeated if another request or a new term came first. */
     private CompletableFuture<StreamMethods.ClosedStreams> changePartitionState(
             StreamMethods.StateRequest request, long deadlineNanos) {
-        PartitionId id = request.id();
-        LongSupplier timeoutNanos = () -> Math.max(1, deadlineNanos - endpoint.monotonicNanos());
-        return caller.call(id, StreamMethods.GET_STATE_VERSION, id, timeoutNanos.getAsLong())
+        return caller.call(request.id(), StreamMethods.GET_STATE_VERSION, request, computeTimeout(deadlineNanos))
                 .thenCompose(version -> callerCheck
                         .requireWaiting()
-                        .thenCompose(_ -> caller.call(
-                                id,
-                                StreamMethods.CHANGE_STATE,
-                                new StreamMethods.StateRequest(id, request.streams(), request.state(), version),
-                                timeoutNanos.getAsLong())))
+                        .thenCompose(_ -> changeFromVersion(request, version, deadlineNanos)));
+    }
+
+    private CompletableFuture<StreamMethods.ClosedStreams> changeFromVersion(
+            StreamMethods.StateRequest request, StreamMethods.StateVersion version, long deadlineNanos) {
+        PartitionId id = request.id();
+        StreamState state = Objects.requireNonNull(request.state());
+        versionGuard.ifPresent(guard -> guard.requireUnchanged(id.table(), version.versionsByStream(), state));
+        return caller.call(
+                        id,
+                        StreamMethods.CHANGE_STATE,
+                        new StreamMethods.StateRequest(id, request.streams(), state, version),
+                        computeTimeout(deadlineNanos))
+                .thenApply(closedStreams -> {
+                    versionGuard.ifPresent(guard -> guard.recordChange(id.table(), version.versionsByStream(), state));
+                    return closedStreams;
+                })
                 .exceptionallyCompose(error -> Futures.unwrapError(error).code() == AustralisException.Code.CONFLICT
                         ? changePartitionState(request, deadlineNanos)
                         : CompletableFuture.failedFuture(error));
+    }
+
+    private long computeTimeout(long deadlineNanos) {
+        return Math.max(1, deadlineNanos - endpoint.monotonicNanos());
     }
 
     private static List<String> listClosedNames(List<StreamMethods.ClosedStreams> results) {

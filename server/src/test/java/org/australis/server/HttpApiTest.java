@@ -344,6 +344,56 @@ class HttpApiTest {
                 .isEqualTo(400);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"delayed_stream | STREAM 's' INTO delayed_stream", "delayed_site | SITE 'delayed_site'"})
+    void delayedStreamStatementOverridesNoLaterOne(String table, String subject) throws Exception {
+        String pause = "ALTER " + subject + " PAUSE";
+        String resume = "ALTER " + subject + " RESUME";
+        assertThat(post("/v1/sql", formatStreamCreation(table) + pause).body()).contains("is paused");
+        assertThat(post("/v1/sql", resume).body()).contains("is active");
+
+        String earlierPath = fetchConfirmationPath(pause);
+        assertThat(post("/v1/sql", resume).body()).contains("is active");
+        assertThat(post(earlierPath, pause).body()).contains("conflict", "have changed since that stream_version");
+
+        assertThat(post(fetchConfirmationPath(pause), pause).body()).contains("is paused");
+        String script = resume + ";" + pause + ";" + resume;
+        assertThat(post(fetchConfirmationPath(script), script).statusCode()).isEqualTo(200);
+        assertThat(post("/v1/sql", "ALTER " + subject + " CLOSE").body()).contains("is closed");
+    }
+
+    @Test
+    void delayedAbandonmentKeepsALaterHole() throws Exception {
+        String sql = "ALTER SITE 'delayed_holes' ABANDON HOLES";
+        String segment =
+                "{\"segments\": [{\"stream\": \"s\", \"from\": \"2020-01-0%1$dT00:00:00Z\", \"to\": \"2020-01-0%1$dT01:00:00Z\", \"rows\": []}]}";
+        post("/v1/sql", formatStreamCreation("delayed_holes"));
+        post("/v1/tables/delayed_holes/segments", segment.formatted(1));
+        String earlierPath = fetchConfirmationPath(sql);
+        post("/v1/tables/delayed_holes/segments", segment.formatted(2));
+
+        assertThat(post(earlierPath, sql).statusCode()).isEqualTo(409);
+        assertThat(post(fetchConfirmationPath(sql), sql).body()).contains("abandoned 2 holes");
+    }
+
+    private static String formatStreamCreation(String table) {
+        return "CREATE TABLE %1$s (ts TIMESTAMP(6) NOT NULL); CREATE STREAM 's' INTO %1$s WITH (site = '%1$s', region = 'r01');"
+                .formatted(table);
+    }
+
+    /** Asserts that {@code sql} is refused without a version, and returns the path that the refusal names. */
+    private static String fetchConfirmationPath(String sql) throws Exception {
+        String message = Json.MAPPER
+                .readTree(post("/v1/sql", sql).body())
+                .path("message")
+                .asText();
+        assertThat(message).contains("may have changed since this request was sent");
+        return "/v1/sql?" + message.substring(message.lastIndexOf(' ') + 1);
+    }
+
     private static String fetchVersionedSqlPath() throws Exception {
         return "/v1/sql?catalog_version="
                 + Json.MAPPER

@@ -61,11 +61,11 @@ public final class AdminClient {
         return executeSql(sql, null);
     }
 
-    /** See {@link AdminMethods.SqlRequest} for {@code catalogVersion}. */
-    public CompletableFuture<SqlResponse> executeSql(String sql, @Nullable Long catalogVersion) {
+    /** See {@link AdminMethods.SqlRequest} for {@code knownVersions}. */
+    public CompletableFuture<SqlResponse> executeSql(String sql, AdminMethods.@Nullable KnownVersions knownVersions) {
         return selectNode()
                 .thenCompose(node -> RemoteScript.execute(
-                        endpoint, node, AdminMethods.EXECUTE_SQL, sql, tokenHash, catalogVersion, upstreamCheck));
+                        endpoint, node, AdminMethods.EXECUTE_SQL, sql, tokenHash, knownVersions, upstreamCheck));
     }
 
     /** Loads a reference table. Loading the same rows again succeeds, so the caller may retry after UNAVAILABLE. */

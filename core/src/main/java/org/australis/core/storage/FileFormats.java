@@ -13,8 +13,8 @@ public final class FileFormats {
     /** In version 2, the record of an entry begins with its log index, and in version 3 also with the term before it. */
     public static final FileFormat INGEST_LOG = new FileFormat("AILG", 3, 1);
 
-    /** Version 2 ends with the restore time of each stream, if any has one. */
-    public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 2, 1);
+    /** Version 2 ends with the restore time of each stream, if any has one. Version 3 always does, and then has the state change counts. */
+    public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 3, 1);
 
     /** Version 2 has the end of the trimmed entries. */
     public static final FileFormat INGEST_MEMBERSHIP = new FileFormat("AIMB", 2, 1);

@@ -52,6 +52,9 @@ public final class PartitionState {
             state.streams.forEach(stream -> stream.setRestoreTime(reader.readLong()));
             state.lastRestoreTime = reader.readLong();
         }
+        if (reader.remaining() > 0) {
+            state.streams.forEach(stream -> stream.setStateChangeCount(reader.readVarLong()));
+        }
         return state;
     }
 
@@ -66,10 +69,9 @@ public final class PartitionState {
             target.writeLong(fence.time());
             StreamSets.write(target, fence.closedStreams());
         });
-        if (lastRestoreTime != Timestamps.BEGINNING || streams.stream().anyMatch(StreamProgress::isRestored)) {
-            streams.forEach(stream -> writer.writeLong(stream.getRestoreTime()));
-            writer.writeLong(lastRestoreTime);
-        }
+        streams.forEach(stream -> writer.writeLong(stream.getRestoreTime()));
+        writer.writeLong(lastRestoreTime);
+        streams.forEach(stream -> writer.writeVarLong(stream.getStateChangeCount()));
         return writer.toByteArray();
     }
 

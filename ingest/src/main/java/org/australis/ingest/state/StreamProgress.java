@@ -16,6 +16,7 @@ public final class StreamProgress {
     private final Coverage coverage;
     private final SpanSet abandonedSpans = new SpanSet();
     private boolean paused;
+    private long stateChangeCount;
     private long restoreTime = Timestamps.BEGINNING;
     private long firstRowTime = Timestamps.END;
     private long rowsEnd = Timestamps.BEGINNING;
@@ -32,6 +33,9 @@ public final class StreamProgress {
         stream.rowsEnd = reader.readLong();
         readSpans(reader).forEach(span -> stream.coverage.add(span.from(), span.to()));
         readSpans(reader).forEach(span -> stream.abandonedSpans.add(span.from(), span.to()));
+        // Earlier versions have no count. Such a stream may have been paused and resumed.
+        stream.stateChangeCount =
+                stream.paused || !stream.abandonedSpans.toList().isEmpty() ? 2 : 0;
         return stream;
     }
 
@@ -94,7 +98,17 @@ public final class StreamProgress {
         restoreTime = time;
     }
 
+    /** Returns the number of {@link LogEntry.PauseChange}s that have named the stream. */
+    public long getStateChangeCount() {
+        return stateChangeCount;
+    }
+
+    void setStateChangeCount(long count) {
+        stateChangeCount = count;
+    }
+
     void setPaused(boolean paused) {
+        stateChangeCount++;
         this.paused = paused;
         if (paused) {
             restoreTime = Timestamps.BEGINNING;

@@ -2,7 +2,6 @@ package org.australis.ingest.streams;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +28,7 @@ import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@link StreamMethods} on one member. */
@@ -37,10 +37,6 @@ public final class StreamCoordinator {
     private final PartitionStore store;
     private final IntPredicate isSourceConnected;
     private final IntToLongFunction getRefusedTime;
-    /** The value of {@link #changeCount} after the last state change that named each stream. */
-    private final Map<String, Long> changeCountsByStream = new HashMap<>();
-
-    private long changeCount;
 
     public StreamCoordinator(Member member, IntPredicate isSourceConnected, IntToLongFunction getRefusedTime) {
         this.getRefusedTime = getRefusedTime;
@@ -167,10 +163,21 @@ public final class StreamCoordinator {
         return primary.awaitCommit().thenApply(_ -> result);
     }
 
-    public CompletableFuture<StreamMethods.StateVersion> getStateVersion() {
+    public CompletableFuture<StreamMethods.StateVersion> getStateVersion(StreamMethods.StateRequest request) {
         member.recordDemand();
-        return CompletableFuture.completedFuture(
-                new StreamMethods.StateVersion(getPrimary().getTerm(), changeCount));
+        Term term = getPrimary().getTerm();
+        Map<String, StreamMethods.StreamVersion> versionsByStream = new TreeMap<>();
+        findStreams(request.streams()).stream()
+                .mapToObj(store.getLogged()::getStream)
+                .forEach(stream -> versionsByStream.put(
+                        stream.getDefinition().name(),
+                        new StreamMethods.StreamVersion(
+                                stream.getState(),
+                                stream.getStateChangeCount(),
+                                findHoles(stream).stream()
+                                        .mapToLong(Span::to)
+                                        .reduce(Timestamps.BEGINNING, Math::max))));
+        return CompletableFuture.completedFuture(new StreamMethods.StateVersion(term, versionsByStream));
     }
 
     public CompletableFuture<StreamMethods.ClosedStreams> changeState(StreamMethods.StateRequest request) {
@@ -180,7 +187,7 @@ public final class StreamCoordinator {
         Primary primary = getPrimary();
         BitSet streams = findStreams(request.streams());
         if (request.state() != null) {
-            admitChange(primary, request);
+            requireVersion(primary, streams, request.version());
         }
         if (request.state() == StreamState.CLOSED) {
             closeStreams(primary, store.getLogged(), streams);
@@ -190,18 +197,18 @@ public final class StreamCoordinator {
         return awaitClosedStreams(primary, request);
     }
 
-    private void admitChange(Primary primary, StreamMethods.StateRequest request) {
-        StreamMethods.StateVersion version = request.version();
+    private void requireVersion(Primary primary, BitSet streams, StreamMethods.@Nullable StateVersion version) {
         if (version == null
                 || !version.term().equals(primary.getTerm())
-                || request.streams().stream()
-                        .anyMatch(stream ->
-                                changeCountsByStream.getOrDefault(stream.name(), 0L) > version.changeCount())) {
+                || streams.stream()
+                        .mapToObj(store.getLogged()::getStream)
+                        .anyMatch(stream -> stream.getStateChangeCount()
+                                != Objects.requireNonNull(version.versionsByStream()
+                                                .get(stream.getDefinition().name()))
+                                        .changeCount())) {
             throw new AustralisException(
-                    AustralisException.Code.CONFLICT, "the streams may have changed since " + version);
+                    AustralisException.Code.CONFLICT, "the streams may have changed since their version was read");
         }
-        changeCount++;
-        request.streams().forEach(stream -> changeCountsByStream.put(stream.name(), changeCount));
     }
 
     public CompletableFuture<StreamMethods.ClosedStreams> listClosedStreams(StreamMethods.StateRequest request) {
@@ -283,12 +290,12 @@ public final class StreamCoordinator {
         }
     }
 
-    /** Closed streams are left as they are, so that a site can be paused when some of its streams have ended. */
+    /** Closed streams are left as they are, so that a site can be paused when some of its streams have ended. It also logs a
+     * stream that has the state already, so that a delayed statement cannot override this one. */
     private void changePause(Primary primary, BitSet streams, boolean paused) {
         PartitionState logged = store.getLogged();
 
         streams.andNot(logged.findStreams(StreamState.CLOSED));
-        streams.andNot(paused ? PauseFiller.findFilledStreams(logged) : logged.findStreams(StreamState.ACTIVE));
         if (paused) {
             abandonSpans(primary, streams, index -> findHoles(logged.getStream(index)));
         }

@@ -32,8 +32,8 @@ public final class StreamMethods {
     public static final RpcMethod<FenceRequest, FenceResult> FENCE =
             new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
 
-    public static final RpcMethod<PartitionId, StateVersion> GET_STATE_VERSION =
-            new RpcMethod<>("ingest_get_state_version", PartitionId.class, StateVersion.class);
+    public static final RpcMethod<StateRequest, StateVersion> GET_STATE_VERSION =
+            new RpcMethod<>("ingest_get_state_version", StateRequest.class, StateVersion.class);
     public static final RpcMethod<StateRequest, ClosedStreams> CHANGE_STATE =
             new RpcMethod<>("ingest_change_state", StateRequest.class, ClosedStreams.class);
     public static final RpcMethod<StateRequest, ClosedStreams> LIST_CLOSED =
@@ -91,8 +91,16 @@ public final class StreamMethods {
      */
     public record FencedStream(TableEntry.Stream definition, boolean closed, long limit, long rowsEnd) {}
 
-    /** A primary's term, and the number of state changes that it has accepted. */
-    public record StateVersion(Term term, long changeCount) {}
+    /** A primary's term, and the version of each requested stream. */
+    public record StateVersion(Term term, Map<String, StreamVersion> versionsByStream) {}
+
+    /**
+     * What a statement on one stream depends on.
+     *
+     * @param changeCount the number of pauses and resumptions, including those that have changed nothing
+     * @param holesEnd the end of the last hole, or {@code Timestamps.BEGINNING}
+     */
+    public record StreamVersion(StreamState state, long changeCount, long holesEnd) {}
 
     /**
      * Changes the state of streams. With no state, it only waits until their creation is committed.

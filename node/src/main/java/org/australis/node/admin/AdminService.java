@@ -116,7 +116,7 @@ public final class AdminService {
                                 + (long) SCRIPT_BYTES_PER_CHARACTER
                                         * request.sql().length(),
                         () -> runner.apply(
-                                request, new ScriptGuard(endpoint, tokenHash, request.catalogVersion(), check))));
+                                request, new ScriptGuard(endpoint, tokenHash, request.knownVersions(), check))));
     }
 
     private CompletableFuture<SqlResponse> coordinateSql(SqlRequest request, ScriptGuard guard) {
@@ -137,7 +137,7 @@ public final class AdminService {
                                             COORDINATE_SQL,
                                             request.sql(),
                                             guard.getTokenHash(),
-                                            request.catalogVersion(),
+                                            request.knownVersions(),
                                             guard.getCallerCheck());
                         }));
     }

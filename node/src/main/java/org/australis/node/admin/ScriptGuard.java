@@ -20,7 +20,9 @@ import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
-import org.australis.protocol.admin.AdminMethods;
+import org.australis.ingest.StreamAdministration;
+import org.australis.ingest.StreamVersionGuard;
+import org.australis.protocol.admin.AdminMethods.KnownVersions;
 import org.australis.sql.statement.Statement;
 import org.australis.transport.Authenticator;
 import org.australis.transport.Endpoint;
@@ -41,15 +43,17 @@ final class ScriptGuard {
 
     private final Authenticator authenticator;
     private final String tokenHash;
-    private final @Nullable Long catalogVersion;
+    private final @Nullable KnownVersions knownVersions;
+    private final @Nullable StreamVersionGuard streamGuard;
     private final CallerCheck callerCheck;
     private final Scheduler scheduler;
     private final Clock clock;
     private final long arrivalNanos;
     private final Map<Target, List<Object>> identitiesByTarget = new HashMap<>();
 
-    ScriptGuard(Endpoint endpoint, String tokenHash, @Nullable Long catalogVersion, CallerCheck callerCheck) {
-        this.catalogVersion = catalogVersion;
+    ScriptGuard(Endpoint endpoint, String tokenHash, @Nullable KnownVersions knownVersions, CallerCheck callerCheck) {
+        this.knownVersions = knownVersions;
+        streamGuard = knownVersions == null ? null : new StreamVersionGuard();
         this.callerCheck = callerCheck;
         this.tokenHash = tokenHash;
         authenticator = endpoint.authenticator();
@@ -64,6 +68,20 @@ final class ScriptGuard {
 
     CallerCheck getCallerCheck() {
         return callerCheck;
+    }
+
+    StreamAdministration guardStreams(StreamAdministration streams) {
+        return streams.withCallerCheck(callerCheck, streamGuard);
+    }
+
+    /** Fails with CONFLICT if the script can have been delayed before its arrival, and a stream that it alters may have changed meanwhile. */
+    CompletableFuture<?> requireKnownStreams(List<Statement> statements, StreamStatements streamStatements) {
+        if (knownVersions == null || streamGuard == null) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return streamStatements
+                .recordVersions(statements)
+                .thenRun(() -> streamGuard.requireKnownVersions(knownVersions.streamVersion()));
     }
 
     static boolean changesExistingEntry(Statement statement) {
@@ -92,9 +110,10 @@ final class ScriptGuard {
 
     /** Throws CONFLICT if the script can have been delayed before its arrival, and a target may not be the object that its client meant. */
     void requireKnownTargets(List<Statement> statements, CatalogSnapshot snapshot) {
-        if (catalogVersion == null) {
+        if (knownVersions == null) {
             return;
         }
+        long catalogVersion = knownVersions.catalogVersion();
         for (Statement statement : statements) {
             Target target = findTarget(statement);
             if (target == null
@@ -106,7 +125,7 @@ final class ScriptGuard {
                 continue;
             }
             String subject = target.kind().prefix() + " '" + target.name() + "'";
-            if (catalogVersion != AdminMethods.SqlRequest.UNKNOWN_CATALOG_VERSION) {
+            if (catalogVersion != KnownVersions.UNKNOWN_CATALOG_VERSION) {
                 throw statement
                         .position()
                         .createError(

@@ -81,13 +81,14 @@ final class ScriptRunner {
                     guard.recordTargets(statements, snapshot);
                 })
                 : CompletableFuture.completedFuture(true);
-        return baseline.thenCompose(_ -> {
-            CompletableFuture<SqlResponse> response = new CompletableFuture<>();
-            List<StatementResult> results = new ArrayList<>();
-            runFrom(statements, guard, results, 0, response);
-            return response.exceptionallyCompose(
-                    error -> CompletableFuture.failedFuture(describeAppliedPrefix(error, statements, results.size())));
-        });
+        return baseline.thenCompose(_ -> guard.requireKnownStreams(statements, createStreamStatements(guard)))
+                .thenCompose(_ -> {
+                    CompletableFuture<SqlResponse> response = new CompletableFuture<>();
+                    List<StatementResult> results = new ArrayList<>();
+                    runFrom(statements, guard, results, 0, response);
+                    return response.exceptionallyCompose(error ->
+                            CompletableFuture.failedFuture(describeAppliedPrefix(error, statements, results.size())));
+                });
     }
 
     /** Adds to {@code error} that the first {@code appliedCount} statements have taken effect, unless they only read. */
@@ -151,8 +152,7 @@ final class ScriptRunner {
     /** Returns one result per statement. If only a prefix takes effect, adds its results to {@code scriptResults} and fails. */
     private CompletableFuture<List<StatementResult>> runGroup(
             List<Statement> group, ScriptGuard guard, List<StatementResult> scriptResults) {
-        StreamStatements streamStatements =
-                new StreamStatements(endpoint.config(), catalog, streams.withCallerCheck(guard.getCallerCheck()));
+        StreamStatements streamStatements = createStreamStatements(guard);
         return switch (group.getFirst()) {
             case Statement.CreateStream _ ->
                 readAuthorizedState(guard)
@@ -182,6 +182,10 @@ final class ScriptRunner {
                     return outcome.results();
                 });
         };
+    }
+
+    private StreamStatements createStreamStatements(ScriptGuard guard) {
+        return new StreamStatements(endpoint.config(), catalog, guard.guardStreams(streams));
     }
 
     private CompletableFuture<CatalogState> readAuthorizedState(ScriptGuard guard) {

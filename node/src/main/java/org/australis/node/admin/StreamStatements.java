@@ -1,7 +1,9 @@
 package org.australis.node.admin;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -58,6 +60,45 @@ final class StreamStatements {
                                 StatementResults.createMessage("created stream '" + stream.name() + "' in region "
                                         + stream.region() + " with start " + Timestamps.format(stream.start())))
                         .toList());
+    }
+
+    /** See {@link StreamAdministration#recordVersions}. It omits the streams that this node's copy lacks, which the script may create. */
+    CompletableFuture<?> recordVersions(List<Statement> statements) {
+        if (statements.stream()
+                .noneMatch(statement ->
+                        statement instanceof Statement.AlterStream || statement instanceof Statement.AlterSite)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return catalog.trySynchronize()
+                .thenCompose(copy -> Futures.collectAll(Arrays.stream(Statement.StreamAction.values())
+                        .map(action -> streams.recordVersions(
+                                listAlteredStreams(copy, statements, action),
+                                action == Statement.StreamAction.ABANDON_HOLES ? null : convertAction(action)))
+                        .toList()));
+    }
+
+    private static Map<String, List<String>> listAlteredStreams(
+            CatalogSnapshot snapshot, List<Statement> statements, Statement.StreamAction action) {
+        Set<List<String>> targets = new HashSet<>();
+        for (Statement statement : statements) {
+            if (statement instanceof Statement.AlterStream alter && alter.action() == action) {
+                targets.add(List.of(alter.table(), alter.name()));
+            } else if (statement instanceof Statement.AlterSite site && site.action() == action) {
+                listSiteStreams(snapshot, site)
+                        .forEach((table, names) -> names.forEach(name -> targets.add(List.of(table, name))));
+            }
+        }
+        Map<String, List<String>> namesByTable = new TreeMap<>();
+        for (TableEntry table : snapshot.list(TableEntry.KIND)) {
+            String tableName = table.definition().name();
+            namesByTable.put(
+                    tableName,
+                    table.streams().stream()
+                            .map(TableEntry.Stream::name)
+                            .filter(name -> targets.contains(List.of(tableName, name)))
+                            .toList());
+        }
+        return namesByTable;
     }
 
     /** It needs the catalog's leader only if this node's copy lacks one of the streams. */

@@ -130,14 +130,22 @@ public final class AdminMethods {
      * One or more statements, which run in order up to the first error. {@code requestId} is random.
      *
      * @param tokenHash of the client for which a node sends the request, or empty. It is ignored if a client sends it.
-     * @param catalogVersion for a client whose open connection does not prove that it still waits, the catalog version that it knew when it
-     *     sent the script, or {@link #UNKNOWN_CATALOG_VERSION}. Null for any other client.
+     * @param knownVersions null if the client's open connection proves that it still waits
      */
     public record SqlRequest(
             long requestId,
             @LongText String sql,
             String tokenHash,
-            @Nullable Long catalogVersion) {
+            @Nullable KnownVersions knownVersions) {}
+
+    /**
+     * What a client knew when it sent a script.
+     *
+     * @param catalogVersion {@link #UNKNOWN_CATALOG_VERSION} if it has named none
+     * @param streamVersion the digest with which a node has refused the same script, or null
+     */
+    public record KnownVersions(
+            long catalogVersion, @Nullable Long streamVersion) {
         public static final long UNKNOWN_CATALOG_VERSION = 0;
     }
 

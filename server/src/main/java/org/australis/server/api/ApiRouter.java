@@ -8,6 +8,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -18,12 +19,13 @@ import org.australis.client.AustralisClient;
 import org.australis.client.json.StatusJsonWriter;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
-import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.AdminMethods.KnownVersions;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.security.Permission;
 import org.australis.server.http.HttpExchange;
 import org.australis.server.http.HttpHandler;
 import org.australis.server.http.HttpResponses;
+import org.jspecify.annotations.Nullable;
 
 /** Maps a request's path to its handler, and serves the simple requests itself. */
 public final class ApiRouter implements HttpHandler {
@@ -79,7 +81,7 @@ public final class ApiRouter implements HttpHandler {
                         "POST",
                         "/v1/sql",
                         Permission.ADMIN,
-                        Set.of("catalog_version"),
+                        Set.of("catalog_version", "stream_version"),
                         (exchange, _) -> executeSql(exchange)),
                 new Route(
                         "GET",
@@ -168,18 +170,23 @@ public final class ApiRouter implements HttpHandler {
         } catch (CharacterCodingException _) {
             throw AustralisException.invalid("the SQL text is not valid UTF-8");
         }
-        long catalogVersion = parseCatalogVersion(exchange.getParameters().getOrDefault("catalog_version", List.of()));
-        exchange.respondWithJson(node.runAsPrincipal(exchange, admin -> admin.executeSql(sql, catalogVersion)));
+        KnownVersions versions = new KnownVersions(
+                Objects.requireNonNullElse(
+                        parseVersion(exchange, "catalog_version", "GET /v1/catalog"),
+                        KnownVersions.UNKNOWN_CATALOG_VERSION),
+                parseVersion(exchange, "stream_version", "the refusal of this script"));
+        exchange.respondWithJson(node.runAsPrincipal(exchange, admin -> admin.executeSql(sql, versions)));
     }
 
-    private static long parseCatalogVersion(List<String> values) {
+    private static @Nullable Long parseVersion(HttpExchange exchange, String parameter, String origin) {
+        List<String> values = exchange.getParameters().getOrDefault(parameter, List.of());
         if (values.isEmpty()) {
-            return AdminMethods.SqlRequest.UNKNOWN_CATALOG_VERSION;
+            return null;
         }
         String text = values.getLast();
         if (!text.matches("[0-9]{1,18}")) {
-            throw AustralisException.invalid("parameter catalog_version is " + Values.quoteText(text)
-                    + "; expected the version from GET /v1/catalog");
+            throw AustralisException.invalid("parameter " + parameter + " is " + Values.quoteText(text)
+                    + "; expected the version from " + origin);
         }
         return Long.parseLong(text);
     }

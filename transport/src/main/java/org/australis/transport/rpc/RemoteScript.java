@@ -48,7 +48,7 @@ public final class RemoteScript {
             RpcMethod<SqlRequest, SqlResponse> method,
             String sql,
             String tokenHash,
-            @Nullable Long catalogVersion,
+            AdminMethods.@Nullable KnownVersions knownVersions,
             CallerCheck upstreamCheck) {
         RemoteScript script = new RemoteScript(endpoint, nodeName, upstreamCheck);
         Futures.addCallbacks(
@@ -56,7 +56,7 @@ public final class RemoteScript {
                         .call(
                                 nodeName,
                                 method,
-                                new SqlRequest(script.requestId, sql, tokenHash, catalogVersion),
+                                new SqlRequest(script.requestId, sql, tokenHash, knownVersions),
                                 SCRIPT_TIMEOUT_NANOS,
                                 upstreamCheck),
                 script.result::complete,
