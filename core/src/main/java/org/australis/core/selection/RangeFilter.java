@@ -8,12 +8,13 @@ import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that pass at least one of some conjunctions. An operation whose exact result would have more than
  * {@link #MAX_CONJUNCTION_COUNT} conjunctions returns a filter that contains that result.
  */
-public record RangeFilter(List<Conjunction> conjunctions) {
+public final class RangeFilter {
     public static final RangeFilter ALL_ROWS = new RangeFilter(List.of(new Conjunction(List.of())));
     public static final RangeFilter NO_ROWS = new RangeFilter(List.of());
 
@@ -23,8 +24,27 @@ public record RangeFilter(List<Conjunction> conjunctions) {
     /** Bounds the input of the search for exact unions, which takes quadratic time. */
     private static final int MAX_COMPARED_COUNT = MAX_CONJUNCTION_COUNT * MAX_CONJUNCTION_COUNT;
 
-    public RangeFilter {
-        conjunctions = List.copyOf(conjunctions);
+    /** The rows of a batch by which the most selective range is chosen. */
+    private static final int SAMPLE_ROW_COUNT = 32;
+
+    private final List<Conjunction> conjunctions;
+
+    /** The ranges that every passing row is in. */
+    private final List<ColumnRange> enclosingRanges;
+
+    private final int hashCode;
+
+    public RangeFilter(List<Conjunction> conjunctions) {
+        this.conjunctions = List.copyOf(conjunctions);
+        enclosingRanges = conjunctions.stream()
+                .reduce(Conjunction::enclose)
+                .map(Conjunction::ranges)
+                .orElse(List.of());
+        hashCode = conjunctions.hashCode();
+    }
+
+    public List<Conjunction> getConjunctions() {
+        return conjunctions;
     }
 
     public static RangeFilter fromRange(ColumnRange range) {
@@ -59,37 +79,90 @@ public record RangeFilter(List<Conjunction> conjunctions) {
                 .toList();
     }
 
-    /** Writes the indexes of the rows that pass to {@code rows}, in ascending order, and returns their count. */
-    int findRows(Batch batch, int[] rows) {
-        if (conjunctions.size() == 1) {
-            for (int row = 0; row < batch.rowCount(); row++) {
-                rows[row] = row;
-            }
-            return filterRows(conjunctions.getFirst(), batch, rows, batch.rowCount());
-        }
-        byte[] passFlags = new byte[batch.rowCount()];
-        for (Conjunction conjunction : conjunctions) {
-            int count = filterRows(conjunction, batch, rows, collectRows(passFlags, 0, rows));
-            for (int index = 0; index < count; index++) {
-                passFlags[rows[index]] = 1;
-            }
-        }
-        return collectRows(passFlags, 1, rows);
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RangeFilter filter
+                && hashCode == filter.hashCode
+                && conjunctions.equals(filter.conjunctions);
     }
 
-    private static int collectRows(byte[] flags, int expectedFlag, int[] rows) {
+    @Override
+    public int hashCode() {
+        return hashCode;
+    }
+
+    @Override
+    public String toString() {
+        return conjunctions.toString();
+    }
+
+    /** Writes the indexes of the rows that pass to {@code rows}, in ascending order, and returns their count. */
+    int findRows(Batch batch, int[] rows) {
+        ColumnRange firstRange = findMostSelectiveRange(batch, rows);
+        int count = listFirstRows(rows, batch.rowCount());
+        if (firstRange != null) {
+            count = firstRange.filterRows(batch.getColumn(firstRange.column()), rows, count);
+        }
+        if (conjunctions.size() == 1) {
+            return filterRows(conjunctions.getFirst(), firstRange, batch, rows, count);
+        }
+        byte[] passFlags = new byte[batch.rowCount()];
+        int[] undecidedRows = new int[count];
+        for (Conjunction conjunction : conjunctions) {
+            int passCount = filterRows(
+                    conjunction,
+                    firstRange,
+                    batch,
+                    undecidedRows,
+                    collectRows(rows, count, passFlags, 0, undecidedRows));
+            for (int index = 0; index < passCount; index++) {
+                passFlags[undecidedRows[index]] = 1;
+            }
+        }
+        return collectRows(rows, count, passFlags, 1, rows);
+    }
+
+    private @Nullable ColumnRange findMostSelectiveRange(Batch batch, int[] scratchRows) {
+        ColumnRange result = null;
+        int minCount = Integer.MAX_VALUE;
+        for (ColumnRange range : enclosingRanges) {
+            int count = range.filterRows(
+                    batch.getColumn(range.column()),
+                    scratchRows,
+                    listFirstRows(scratchRows, Math.min(SAMPLE_ROW_COUNT, batch.rowCount())));
+            if (count < minCount) {
+                minCount = count;
+                result = range;
+            }
+        }
+        return result;
+    }
+
+    private static int listFirstRows(int[] rows, int count) {
+        for (int row = 0; row < count; row++) {
+            rows[row] = row;
+        }
+        return count;
+    }
+
+    private static int collectRows(int[] candidates, int candidateCount, byte[] flags, int expectedFlag, int[] rows) {
         int count = 0;
-        for (int row = 0; row < flags.length; row++) {
+        for (int index = 0; index < candidateCount; index++) {
+            int row = candidates[index];
             rows[count] = row;
             count += flags[row] ^ expectedFlag ^ 1;
         }
         return count;
     }
 
-    private static int filterRows(Conjunction conjunction, Batch batch, int[] rows, int candidateCount) {
+    /** The rows have passed {@code appliedRange}. */
+    private static int filterRows(
+            Conjunction conjunction, @Nullable ColumnRange appliedRange, Batch batch, int[] rows, int candidateCount) {
         int count = candidateCount;
         for (ColumnRange range : conjunction.ranges()) {
-            count = range.filterRows(batch.getColumn(range.column()), rows, count);
+            if (!range.equals(appliedRange)) {
+                count = range.filterRows(batch.getColumn(range.column()), rows, count);
+            }
         }
         return count;
     }

@@ -134,7 +134,7 @@ class SelectionTest {
 
         RangeFilter union = RangeFilter.uniteFilters(filters);
 
-        assertThat(union.conjunctions()).hasSize(RangeFilter.MAX_CONJUNCTION_COUNT);
+        assertThat(union.getConjunctions()).hasSize(RangeFilter.MAX_CONJUNCTION_COUNT);
         assertThat(filters).allMatch(union::contains);
         assertThat(union.contains(createInterval(0, -1, -1))).isFalse();
     }

@@ -188,6 +188,7 @@ final class Lane {
 
     @Override
     public String toString() {
-        return "lane " + number + " " + state + " at " + Timestamps.format(cursor) + " without " + omittedStreams;
+        return "lane " + number + " " + state + " at " + Timestamps.format(cursor) + ", output from "
+                + Timestamps.format(getFrontier()) + ", without " + omittedStreams.cardinality() + " streams";
     }
 }

@@ -25,14 +25,14 @@ final class SelectionFormatter {
 
     private static String formatFilter(RangeFilter filter, Schema table) {
         if (filter.listConstrainedColumns().isEmpty()) {
-            return filter.conjunctions().isEmpty() ? "no rows" : "all rows";
+            return filter.getConjunctions().isEmpty() ? "no rows" : "all rows";
         }
-        return filter.conjunctions().stream()
+        return filter.getConjunctions().stream()
                 .map(conjunction -> conjunction.ranges().stream()
                         .flatMap(range -> formatComparisons(range, table.getField(range.column())).stream())
                         .toList())
                 .map(comparisons ->
-                        comparisons.size() > 1 && filter.conjunctions().size() > 1
+                        comparisons.size() > 1 && filter.getConjunctions().size() > 1
                                 ? "(" + String.join(" AND ", comparisons) + ")"
                                 : String.join(" AND ", comparisons))
                 .collect(Collectors.joining(" OR ", "rows where ", ""));

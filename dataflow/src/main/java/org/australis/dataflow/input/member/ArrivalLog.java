@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Span;
 import org.australis.dataflow.input.wire.BitSets;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The recent live spans of a partition, in order of arrival. Each subscription has a cursor in it. Spans with equal times that
- * arrive between two sends are joined, so that a tick usually has one message per partition.
+ * arrive between two sends are joined, and so are consecutive ones that are sent together, so a tick usually has one message per partition.
  */
 final class ArrivalLog {
     private static final Logger LOG = LoggerFactory.getLogger(ArrivalLog.class);
@@ -26,14 +27,19 @@ final class ArrivalLog {
     /** Larger spans are fetched, in steps. */
     private static final int MAX_PUSHED_ROW_COUNT = 1 << 16;
 
-    private record MessageKey(long index, Selection selection, BitSet streams) {}
+    /** Beyond this size, the cost of a further message is negligible. */
+    private static final int MAX_JOINED_ROW_COUNT = 1 << 13;
+
+    /** The arrivals up to {@code endIndex}, as one. */
+    record Run(PartitionView.LiveArrival arrival, long endIndex) {}
+
+    private record MessageKey(StreamSpan span, Selection selection) {}
 
     private final PartitionView view;
     private final List<PartitionView.LiveArrival> arrivals = new ArrayList<>();
     private final Map<Span, Long> unsealedIndexes = new HashMap<>();
     private final Map<MessageKey, List<InputMessage.LiveRows>> messages = new HashMap<>();
 
-    /** The rows that this round has read, up to the size of one arrival. */
     private final Map<StreamSpan, List<PartitionView.StreamRows>> rowsBySpan = new HashMap<>();
 
     private long readRowCount;
@@ -51,7 +57,33 @@ final class ArrivalLog {
         return firstIndex + arrivals.size();
     }
 
-    PartitionView.LiveArrival getArrival(long index) {
+    /** Joins the arrivals from {@code index} on, before {@code maxEndIndex}, that continue each other and have about one origin. */
+    Run findRun(long index, long maxEndIndex, long originToleranceNanos) {
+        PartitionView.LiveArrival first = getArrival(index);
+        long to = first.span().to();
+        int rowCount = first.maxRowCount();
+        long endIndex = index + 1;
+        for (; endIndex < maxEndIndex; endIndex++) {
+            PartitionView.LiveArrival next = getArrival(endIndex);
+            if (next.span().from() != to
+                    || !next.span().streams().equals(first.span().streams())
+                    || Math.abs(next.originNanos() - first.originNanos()) > originToleranceNanos
+                    || next.maxRowCount() > MAX_JOINED_ROW_COUNT - rowCount) {
+                break;
+            }
+            to = next.span().to();
+            rowCount += next.maxRowCount();
+        }
+        return new Run(
+                new PartitionView.LiveArrival(
+                        new StreamSpan(first.span().streams(), first.span().from(), to),
+                        first.originNanos(),
+                        first.arrivalNanos(),
+                        rowCount),
+                endIndex);
+    }
+
+    private PartitionView.LiveArrival getArrival(long index) {
         return arrivals.get((int) (index - firstIndex));
     }
 
@@ -77,9 +109,13 @@ final class ArrivalLog {
                         earlier.maxRowCount() + arrival.maxRowCount()));
     }
 
-    /** Ends a round of sends: the present arrivals never change again, and their encoded rows are released. */
+    /** Ends a round of sends: the present arrivals never change again. */
     void sealArrivals() {
         unsealedIndexes.clear();
+    }
+
+    /** Releases the rows that have been read and encoded. */
+    void clearCaches() {
         messages.clear();
         rowsBySpan.clear();
         readRowCount = 0;
@@ -96,33 +132,42 @@ final class ArrivalLog {
         unsealedIndexes.values().removeIf(index -> index < firstIndex);
     }
 
-    /** Returns the messages for some streams of an arrival. In one round, each selection is applied and encoded once. */
-    List<InputMessage.LiveRows> encodeArrival(long index, Selection selection, BitSet streams) {
-        return messages.computeIfAbsent(new MessageKey(index, selection, streams), this::createMessages);
-    }
-
-    private List<PartitionView.StreamRows> readRows(StreamSpan span, int maxRowCount) {
-        List<PartitionView.StreamRows> rows = maxRowCount == 0 ? List.of() : rowsBySpan.get(span);
-        if (rows == null) {
-            rows = view.readStreams(span);
-            readRowCount += maxRowCount;
-            if (readRowCount <= MAX_PUSHED_ROW_COUNT) {
-                rowsBySpan.put(span, rows);
-            }
+    /** Returns the messages for some streams of an arrival. Until {@link #clearCaches}, each selection is applied and encoded once. */
+    List<InputMessage.LiveRows> encodeArrival(PartitionView.LiveArrival arrival, Selection selection, BitSet streams) {
+        if (readRowCount > MAX_PUSHED_ROW_COUNT) {
+            clearCaches();
         }
-        return rows;
+        return messages.computeIfAbsent(
+                new MessageKey(
+                        new StreamSpan(
+                                streams, arrival.span().from(), arrival.span().to()),
+                        selection),
+                key -> createMessages(arrival, key));
     }
 
-    private List<InputMessage.LiveRows> createMessages(MessageKey key) {
-        PartitionView.LiveArrival arrival = getArrival(key.index());
-        StreamSpan span = new StreamSpan(
-                key.streams(), arrival.span().from(), arrival.span().to());
+    /** Concatenates the segments if their rows name their streams, since each selection has a cost per batch. */
+    private List<PartitionView.StreamRows> readRows(StreamSpan span, int maxRowCount) {
+        readRowCount += maxRowCount;
+        List<PartitionView.StreamRows> parts = maxRowCount == 0 ? List.of() : view.readStreams(span);
+        return parts.size() < 2
+                        || maxRowCount > MAX_JOINED_ROW_COUNT
+                        || view.getTable().streamColumn() < 0
+                ? parts
+                : List.of(new PartitionView.StreamRows(
+                        span.streams(),
+                        Batch.concatenate(parts.reversed().stream()
+                                .map(PartitionView.StreamRows::rows)
+                                .toList())));
+    }
+
+    private List<InputMessage.LiveRows> createMessages(PartitionView.LiveArrival arrival, MessageKey key) {
+        StreamSpan span = key.span();
         if (arrival.maxRowCount() <= MAX_PUSHED_ROW_COUNT) {
             try {
                 return new RowEncoder(view.getTable(), key.selection(), Integer.MAX_VALUE)
                         .encodeSpan(
                                 span,
-                                readRows(span, arrival.maxRowCount()),
+                                rowsBySpan.computeIfAbsent(span, _ -> readRows(span, arrival.maxRowCount())),
                                 (part, rows) -> new InputMessage.LiveRows(part, arrival.originNanos(), rows));
             } catch (AustralisException | UncheckedIOException exception) {
                 LOG.debug("Cannot push {}, which must be fetched: {}", span, exception.getMessage());

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * leave in one frame per peer.
  */
 public final class InputServer {
-    /** A change waits for this fraction of a tick before it is sent to urgent sessions. */
+    /** A change waits for this fraction of a tick before it is sent to urgent sessions, and twice that after the last send. */
     private static final int URGENT_TICK_DIVISOR = 4;
 
     private final Endpoint endpoint;
@@ -36,6 +36,7 @@ public final class InputServer {
     private final CompletableFuture<Void> firstSubscription = new CompletableFuture<>();
     private Scheduler.@Nullable Timer tickTimer;
     private boolean isUrgentTickScheduled;
+    private long nextUrgentTickNanos = Long.MIN_VALUE;
 
     /** {@code checkpointListener} gets each report with the name of its sender. */
     public InputServer(
@@ -87,7 +88,7 @@ public final class InputServer {
 
     private void runTick() {
         publishers.values().removeIf(PartitionPublisher::closeIfUnused);
-        publishers.values().forEach(publisher -> publisher.sendChanges(_ -> true));
+        publishers.values().forEach(PartitionPublisher::runTick);
         if (publishers.isEmpty() && tickTimer != null) {
             tickTimer.cancel();
             tickTimer = null;
@@ -97,7 +98,10 @@ public final class InputServer {
     private void scheduleUrgentTick() {
         if (!isUrgentTickScheduled) {
             isUrgentTickScheduled = true;
-            endpoint.scheduler().schedule(endpoint.timeouts().heartbeatIntervalNanos() / URGENT_TICK_DIVISOR, () -> {
+            long delayNanos = endpoint.timeouts().heartbeatIntervalNanos() / URGENT_TICK_DIVISOR;
+            long now = endpoint.monotonicNanos();
+            endpoint.scheduler().schedule(Math.max(now + delayNanos, nextUrgentTickNanos) - now, () -> {
+                nextUrgentTickNanos = Math.max(now + delayNanos, nextUrgentTickNanos) + 2 * delayNanos;
                 isUrgentTickScheduled = false;
                 publishers.values().forEach(publisher -> publisher.sendChanges(Subscription::isUrgent));
             });

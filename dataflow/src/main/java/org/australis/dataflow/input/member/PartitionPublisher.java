@@ -63,6 +63,12 @@ final class PartitionPublisher implements PartitionView.Observer {
         }
     }
 
+    /** Sends the changes to all subscriptions. Those that have caught up since the last call have shared their encoded rows. */
+    void runTick() {
+        sendChanges(_ -> true);
+        arrivals.clearCaches();
+    }
+
     boolean closeIfUnused() {
         subscriptions.removeIf(subscription -> !subscription.isOpen());
         if (subscriptions.isEmpty()) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A member's end of one input session. It queues nothing: without credit, its cursor in the {@link ArrivalLog} falls behind. */
 final class Subscription {
+    /** Spans are joined only if their origins differ by at most this fraction of the deadline. */
+    private static final int ORIGIN_TOLERANCE_DIVISOR = 20;
+
     private final Clock clock;
     private final Session session;
     private final InputRequest.Subscribe request;
@@ -88,10 +91,16 @@ final class Subscription {
                         .map(StreamGroup::streams)
                         .reduce(new BitSet(), BitSets::uniteSets));
         boolean hasOmittedRows = nextIndex < arrivals.getFirstIndex();
-        for (nextIndex = Math.max(nextIndex, arrivals.getFirstIndex());
-                nextIndex < arrivals.getEndIndex() && session.isWritable();
-                nextIndex++) {
-            hasOmittedRows |= !sendArrival(arrivals.getArrival(nextIndex));
+        nextIndex = Math.max(nextIndex, arrivals.getFirstIndex());
+        while (nextIndex < arrivals.getEndIndex() && session.isWritable()) {
+            long maxEndIndex = nextIndex < announcedEndIndex ? announcedEndIndex : arrivals.getEndIndex();
+            ArrivalLog.Run run = arrivals.findRun(
+                    nextIndex,
+                    nextIndex < pushIndex ? Math.min(pushIndex, maxEndIndex) : maxEndIndex,
+                    request.maxAgeNanos() / ORIGIN_TOLERANCE_DIVISOR);
+            hasOmittedRows |= !sendArrival(run.arrival());
+            nextIndex = run.endIndex();
+            announcedEndIndex = Math.max(announcedEndIndex, nextIndex);
         }
         // Progress that overtook rows which only wait for credit would make the node fetch them too.
         if ((hasOmittedRows || sentProgress == null || nextIndex == arrivals.getEndIndex())
@@ -105,7 +114,7 @@ final class Subscription {
     private boolean sendArrival(PartitionView.LiveArrival arrival) {
         StreamSpan span = arrival.span();
         boolean isRepeated = nextIndex < announcedEndIndex;
-        announcedEndIndex = Math.max(announcedEndIndex, nextIndex + 1);
+
         boolean isRecent = clock.monotonicNanos() - arrival.arrivalNanos() <= request.maxAgeNanos();
         BitSet pushedStreams = new BitSet();
         if (isRecent && (nextIndex >= pushIndex || span.to() > push.from())) {
@@ -113,7 +122,7 @@ final class Subscription {
                     BitSets.intersectSets(span.streams(), Objects.requireNonNullElse(push.streams(), span.streams()));
         }
         if (!pushedStreams.isEmpty()) {
-            arrivals.encodeArrival(nextIndex, request.selection(), pushedStreams)
+            arrivals.encodeArrival(arrival, request.selection(), pushedStreams)
                     .forEach(message -> session.send(message::write));
         }
         if (!isRepeated && !pushedStreams.equals(span.streams())) {
