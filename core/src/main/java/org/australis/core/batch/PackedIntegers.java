@@ -116,6 +116,12 @@ final class PackedIntegers {
         byte[] bytes = view.array();
         int start = view.arrayOffset();
         long[] values = new long[count];
+        if (width == Long.BYTES) {
+            for (int index = 0; index < count; index++) {
+                values[index] = base + view.getLong(indexes[index] * Long.BYTES);
+            }
+            return values;
+        }
         for (int index = 0; index < count; index++) {
             int first = start + indexes[index] * width;
             long offset = 0;

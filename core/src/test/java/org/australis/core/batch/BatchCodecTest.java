@@ -52,6 +52,21 @@ class BatchCodecTest {
     }
 
     @Test
+    void decodesSelectedRowsAtEveryIntegerWidth() {
+        SplittableRandom random = new SplittableRandom(5);
+        for (int bitCount = 1; bitCount <= 64; bitCount++) {
+            Batch batch = createBatch(random, 1 + random.nextInt(50), bitCount);
+            int[] rows = random.ints(5, 0, batch.rowCount()).toArray();
+            Batch decoded = BatchCodec.decodeRows(BatchCodec.encode(batch), rows, rows.length);
+            assertThat(decoded.rowCount()).isEqualTo(rows.length);
+            for (int index = 0; index < rows.length; index++) {
+                assertThat(RowOrder.compareRows(decoded, index, batch, rows[index]))
+                        .isZero();
+            }
+        }
+    }
+
+    @Test
     void namesTheOffsetOfTruncatedInput() {
         byte[] bytes = BatchCodec.encode(createBatch(new SplittableRandom(3), 10, 20));
         for (int length = 0; length < bytes.length; length++) {

@@ -125,25 +125,30 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
         }
         long size = program.node().size();
         BatchMemo memo = BatchMemo.getMemo(tableRows);
-        BatchMemo.TimeBounds times =
-                memo.findTimeBounds(tableRows, view.columns().get(program.node().timeColumn()));
-        if (!times.fitsIntervals(size, 1)) {
-            return tableRows;
+        int timeColumn = view.columns().get(program.node().timeColumn());
+        BatchMemo.TimeBounds times = memo.findTimeBounds(tableRows, timeColumn);
+        long[] starts = times.listIntervalStarts(size);
+        for (long start : starts) {
+            if (getOrCreateWindow(start).isAggregated) {
+                return starts.length == 1 ? aggregate.takeRows(tableRows) : tableRows;
+            }
         }
-        long start = times.findFirstIntervalStart(size);
-        Window window = getOrCreateWindow(start);
-        if (window.isAggregated) {
-            return aggregate.takeRows(tableRows);
+        for (long start : starts) {
+            long end = Timestamps.add(start, size);
+            TableSlice slice = new TableSlice(tableRows, timeColumn, start, end, starts.length == 1);
+            RetainedBatch retained = memo.getOrCreate(
+                    slice.isWholeBatch() ? program.memoKey() : List.of(program.memoKey(), timeColumn, start, end),
+                    RetainedBatch.class,
+                    () -> new RetainedBatch(slice.countRows()));
+            addShare(
+                    getOrCreateWindow(start),
+                    retained.retainRows(
+                            end,
+                            () -> copyFilteredRows(slice, view),
+                            () -> HashedRows.retainRows(slice, view, program.aggregation())));
         }
-        addShare(
-                window,
-                memo.getOrCreate(program.memoKey(), RetainedBatch.class, RetainedBatch::new)
-                        .retainRows(
-                                tableRows.rowCount(),
-                                Timestamps.add(start, size),
-                                () -> copyFilteredRows(tableRows, view),
-                                () -> HashedRows.retainRows(tableRows, view, program.aggregation())));
-        return Batch.EMPTY;
+        limitRetainedBytes();
+        return starts.length == 0 ? tableRows : Batch.EMPTY;
     }
 
     @Override
@@ -164,6 +169,7 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
                                 RetainedBatch.Share.wrapCopy(HashedRows.copyRows(batch, rows, program.aggregation())));
                     }
                 });
+        limitRetainedBytes();
     }
 
     @Override
@@ -233,17 +239,22 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
                 .forEach(window -> window.shares.forEach(share -> visitor.accept(share, share.estimateBytes())));
     }
 
-    private List<HashedRows> copyFilteredRows(Batch tableRows, TableView view) {
-        Batch input = view.projectRows(tableRows);
+    private List<HashedRows> copyFilteredRows(TableSlice slice, TableView view) {
+        Batch input = view.projectRows(slice.batch());
         List<HashedRows> parts = new ArrayList<>();
-        tableFilter.selectBlocks(
-                tableRows, selection -> parts.add(HashedRows.copyRows(input, selection, program.aggregation())));
+        RowSelection.forEachBlock(
+                input.rowCount(),
+                (from, to, rows) -> slice.filterRows(rows, tableFilter.selectRows(slice.batch(), from, to, rows)),
+                selection -> parts.add(HashedRows.copyRows(input, selection, program.aggregation())));
         return parts;
     }
 
     private void addShare(Window window, RetainedBatch.Share share) {
         window.shares.add(share);
         retainedBytes += share.estimateBytes();
+    }
+
+    private void limitRetainedBytes() {
         if (retainedBytes > program.maxRetainedBytes()) {
             aggregateAllWindows();
         }

@@ -37,11 +37,9 @@ record HashedRows(
                 rows, KeyFilter.hashKeys(rows, aggregation.keys()), null, estimateBytes(rows), new AtomicReference<>());
     }
 
-    /** Returns all rows of {@code tableRows}, in the same arrays. */
-    static HashedRows retainRows(Batch tableRows, TableView view, Aggregation aggregation) {
-        Column[] columns = new Column[tableRows.columns().length];
-        listTableColumns(view, aggregation).forEach(column -> columns[column] = tableRows.getColumn(column));
-        Batch retainedRows = new Batch(tableRows.rowCount(), Batch.EMPTY.times(), columns);
+    /** Returns all rows of {@code slice}. */
+    static HashedRows retainRows(TableSlice slice, TableView view, Aggregation aggregation) {
+        Batch retainedRows = slice.selectColumns(listTableColumns(view, aggregation));
         Batch rows = view.projectRows(retainedRows);
         return new HashedRows(
                 rows,

@@ -17,6 +17,7 @@ final class RetainedBatch {
     private final List<WeakReference<Share>> copies = new ArrayList<>();
     private final LongArrayList releaseTimes = new LongArrayList();
     private final WeakValue<HashedRows> allRows = new WeakValue<>();
+    private final int rowCount;
     private long copiedRowCount;
 
     /** At least the rows that one scan needs. */
@@ -50,15 +51,17 @@ final class RetainedBatch {
         }
     }
 
+    RetainedBatch(int rowCount) {
+        this.rowCount = rowCount;
+    }
+
     /**
      * Retains rows for one scan until the event time {@code releaseTime}.
      *
-     * @param rowCount the size of the batch
      * @param copier copies the rows that pass the scan's filter
      * @param retainer returns all rows, and an equal result for each scan
      */
-    synchronized Share retainRows(
-            int rowCount, long releaseTime, Supplier<List<HashedRows>> copier, Supplier<HashedRows> retainer) {
+    synchronized Share retainRows(long releaseTime, Supplier<List<HashedRows>> copier, Supplier<HashedRows> retainer) {
         releaseTimes.add(releaseTime);
         if (copiedRowCount < rowCount) {
             Share copy = new Share(this, releaseTime, copier.get());

@@ -28,8 +28,6 @@ public final class SharedAggregation {
     /** Merging a state costs more than adding a row. */
     private static final int MIN_ROWS_PER_STATE = 3;
 
-    private static final int MAX_PANE_COUNT = 16;
-
     /** The batches that a scan reads alone after an attempt that saved nothing. */
     private static final int BACKOFF_BATCH_COUNT = 64;
 
@@ -113,7 +111,9 @@ public final class SharedAggregation {
                 learnedFilter = filter != null ? filter : slot.firstScan.view.filter();
             }
             boolean hasFewPanes = memo.findTimeBounds(tableRows, view.columns().get(timeColumn))
-                    .fitsIntervals(paneWidth, MAX_PANE_COUNT);
+                            .listIntervalStarts(paneWidth)
+                            .length
+                    > 0;
             Reduction reduction =
                     hasFewPanes ? tryShareRows(tableRows, learnedFilter.intersect(view.filter()), slot) : null;
             if (reduction == null && hasFewPanes && filter == null && !equals(slot.firstScan)) {

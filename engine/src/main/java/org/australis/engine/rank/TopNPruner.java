@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.schema.PhysicalType;
-import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.sharing.BatchMemo;
 import org.australis.engine.sharing.TableView;
@@ -24,7 +23,6 @@ public final class TopNPruner {
     /** Among more partitions, one without a threshold is likely. */
     private static final int MAX_PARTITION_COUNT = 1024;
 
-    private static final int MAX_WINDOW_COUNT = 4;
     private static final int BLOCK_ROW_COUNT = 32;
 
     /** The input of the top-N, with the time of the row in the columns of window bounds. */
@@ -105,14 +103,12 @@ public final class TopNPruner {
             return tableRows;
         }
         BatchMemo memo = BatchMemo.getMemo(tableRows);
-        BatchMemo.TimeBounds times = memo.findTimeBounds(tableRows, tableTimeColumn);
-        if (!times.fitsIntervals(windowSize, MAX_WINDOW_COUNT)) {
+        long[] starts = memo.findTimeBounds(tableRows, tableTimeColumn).listIntervalStarts(windowSize);
+        if (starts.length == 0) {
             return tableRows;
         }
         List<TopNTable> windowTables = new ArrayList<>();
-        for (long start = times.findFirstIntervalStart(windowSize);
-                start <= times.max();
-                start = Timestamps.add(start, windowSize)) {
+        for (long start : starts) {
             TopNTable table = tables.findBucket(start + timeOffset);
             if (table == null || table.getPartitionCount() > MAX_PARTITION_COUNT) {
                 return tableRows;
@@ -122,7 +118,7 @@ public final class TopNPruner {
         Summary summary = memo.getOrCreate(memoKey, Slot.class, () -> new Slot(new WeakValue<>()))
                 .summary()
                 .getOrCompute(() -> summarizeRows(view.projectRows(tableRows)));
-        long maxPrefix = windowTables.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
+        long maxPrefix = Long.MIN_VALUE;
         for (TopNTable table : windowTables) {
             maxPrefix =
                     Math.max(maxPrefix, table.findMaxThresholdPrefix(summary.partitions(), keys, summary.keyHashes()));

@@ -12,19 +12,23 @@ public final class BatchMemo {
     /** Sharing costs more than it saves on a smaller batch. */
     public static final int MIN_ROW_COUNT = 64;
 
+    private static final int MAX_INTERVAL_COUNT = 8;
+
     private static final Map<Batch, BatchMemo> MEMOS_BY_BATCH = Collections.synchronizedMap(new WeakHashMap<>());
 
     private final Map<Object, Object> values = new ConcurrentHashMap<>();
 
     /** The first and the last of some times. */
     public record TimeBounds(long min, long max) {
-        /** Returns whether the times are in at most {@code maxCount} consecutive epoch-aligned intervals of {@code width}. */
-        public boolean fitsIntervals(long width, int maxCount) {
-            return Long.compareUnsigned(Math.floorDiv(max, width) - Math.floorDiv(min, width), maxCount) < 0;
-        }
-
-        public long findFirstIntervalStart(long width) {
-            return min - Math.floorMod(min, width);
+        /** Returns the starts of the epoch-aligned intervals of {@code width} that cover the times, or none if there are many. */
+        public long[] listIntervalStarts(long width) {
+            long firstIndex = Math.floorDiv(min, width);
+            long count = Math.floorDiv(max, width) - firstIndex + 1;
+            long[] starts = new long[count > 0 && count <= MAX_INTERVAL_COUNT ? (int) count : 0];
+            for (int index = 0; index < starts.length; index++) {
+                starts[index] = (firstIndex + index) * width;
+            }
+            return starts;
         }
     }
 
