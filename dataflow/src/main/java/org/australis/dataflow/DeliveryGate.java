@@ -66,7 +66,7 @@ final class DeliveryGate {
         if (!broadcaster.selectForPush(segment, originNanos)) {
             announceStableFrontier(segment.to());
         } else if (segment.to() <= limit) {
-            broadcaster.pushSegment(segment, originNanos, false);
+            broadcaster.pushSegment(segment, originNanos);
         } else {
             heldBytes += segment.estimateBytes();
             holdOutput(new Span(segment.from(), segment.to()), segment, 0, originNanos);
@@ -83,11 +83,11 @@ final class DeliveryGate {
     }
 
     /** Pushes the segment at once, after a tentative copy of the held rows that the subscribers have in no version. */
-    void pushTentative(Segment segment, long originNanos, boolean isRevision) {
+    void pushTentative(Segment segment, long originNanos) {
         while (!heldOutputs.isEmpty() && heldOutputs.getLast().span().to() > broadcaster.getLiveFrontier()) {
             expireOutput();
         }
-        broadcaster.pushSegment(segment, originNanos, isRevision);
+        broadcaster.pushSegment(segment, originNanos);
     }
 
     void announceStableFrontier(long frontier) {
@@ -111,7 +111,7 @@ final class DeliveryGate {
             if (output.segment() == null) {
                 broadcaster.publishConfirmation(output.span(), output.digest());
             } else {
-                broadcaster.pushSegment(output.segment(), output.originNanos(), false);
+                broadcaster.pushSegment(output.segment(), output.originNanos());
             }
         }
         announceStableFrontier(stableFrontier);
@@ -182,7 +182,7 @@ final class DeliveryGate {
         HeldOutput output = removeOutput();
         if (output.segment() != null) {
             overdueEnd = output.span().to();
-            broadcaster.pushSegment(output.segment().withMissing(createLabel()), output.originNanos(), false);
+            broadcaster.pushSegment(output.segment().withMissing(createLabel()), output.originNanos());
         }
     }
 

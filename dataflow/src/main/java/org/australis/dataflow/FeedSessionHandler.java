@@ -2,7 +2,7 @@ package org.australis.dataflow;
 
 import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
-import org.australis.dataflow.deployment.FeedProvider;
+import org.australis.dataflow.exchange.BacklogSender;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.FeedRequest;
@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves one consumer session. If the feed is not here, the session is closed and the consumer tries again. */
 final class FeedSessionHandler implements SessionHandler {
     private final FragmentHost host;
-    private FeedProvider.@Nullable Transfer transfer;
+    private @Nullable BacklogSender transfer;
     private @Nullable FeedId subscribedFeed;
-    private @Nullable FeedId fetchedFeed;
     private @Nullable LiveBroadcaster broadcaster;
 
     FeedSessionHandler(FragmentHost host) {
@@ -33,34 +32,26 @@ final class FeedSessionHandler implements SessionHandler {
         }
         switch (feedRequest) {
             case FeedRequest.Subscribe request -> {
-                FeedProvider provider = host.findProvider(request.feed(), request.from());
-                if (provider == null || (subscribedFeed != null && !subscribedFeed.equals(request.feed()))) {
+                StageReplica replica = host.findProducer(request.feed());
+                if (replica == null || (subscribedFeed != null && !subscribedFeed.equals(request.feed()))) {
                     onClose(session);
                     session.close();
                     return;
                 }
                 onClose(session);
                 subscribedFeed = request.feed();
-                broadcaster = provider.getBroadcaster(request.feed().consumerPartition());
+                broadcaster = replica.getBroadcaster(request.feed().consumerPartition());
                 broadcaster.addSubscriber(session, request.from());
             }
             case FeedRequest.Fetch request -> {
-                FeedProvider provider = host.findProvider(request.feed(), request.from());
-                if (provider == null) {
+                StageReplica replica = host.findProducer(request.feed());
+                if (replica == null) {
                     session.close();
                     return;
                 }
-                Span span = new Span(request.from(), request.to());
-                if (transfer == null || !request.feed().equals(fetchedFeed) || !transfer.tryContinue(span)) {
-                    transfer = provider.createTransfer(session, request.feed().consumerPartition(), span);
-                }
-                fetchedFeed = request.feed();
+                transfer = replica.createTransfer(
+                        session, request.feed().consumerPartition(), new Span(request.from(), request.to()));
                 transfer.onWritable();
-            }
-            case FeedRequest.Reset request -> {
-                if (broadcaster != null) {
-                    broadcaster.recordResetRequest(session, request.reset());
-                }
             }
             case FeedRequest.Checkpoint request -> {
                 if (subscribedFeed != null) {

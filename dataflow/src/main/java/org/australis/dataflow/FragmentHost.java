@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
@@ -24,7 +23,6 @@ import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
-import org.australis.dataflow.deployment.FeedProvider;
 import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.FeedId;
@@ -33,7 +31,6 @@ import org.australis.dataflow.input.InputService;
 import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.input.member.InputServer;
 import org.australis.dataflow.input.wire.InputRequest;
-import org.australis.dataflow.scan.ScanHost;
 import org.australis.dataflow.step.ScanErrors;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
@@ -47,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps this node's stage replicas in line with the catalog, and serves their output and that of scans. */
+/** Keeps this node's stage replicas in line with the catalog, and serves their output. */
 public final class FragmentHost {
     private static final Logger LOG = LoggerFactory.getLogger(FragmentHost.class);
     private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
@@ -56,7 +53,6 @@ public final class FragmentHost {
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final StepResources resources;
-    private final ScanHost scans;
     private final InputServer inputServer;
     private final InputService input;
     private final HeadHost heads;
@@ -69,7 +65,6 @@ public final class FragmentHost {
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
-    private final RedoExchange redoExchange;
     private long nextRestartNanos;
     private int scrubCount;
     private boolean isPolling;
@@ -87,9 +82,7 @@ public final class FragmentHost {
         failures = new FailureRecorder(endpoint.name(), catalog);
         replicaServices = new ReplicaServices(
                 endpoint, failures, frontiers, lostRecordHandler, consumerCheckpoints, readerLeases);
-        redoExchange = new RedoExchange(endpoint, replicas);
         resources = new StepResources(endpoint.scheduler(), endpoint.capacities());
-        scans = new ScanHost(endpoint, resources, partitions);
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
         heads = new HeadHost(endpoint, resources, input);
@@ -111,7 +104,7 @@ public final class FragmentHost {
         endpoint.rpc()
                 .register(
                         MeasuredLoad.MEASURE_LOAD,
-                        _ -> CompletableFuture.completedFuture(meter.takeLoad(scans, replicas, queries)));
+                        _ -> CompletableFuture.completedFuture(meter.takeLoad(replicas, queries)));
         endpoint.rpc()
                 .register(AdminMethods.LEASE_RECORD, lease -> CompletableFuture.completedFuture(leaseRecord(lease)));
         catalog.addListener(this::applyCatalog);
@@ -128,7 +121,7 @@ public final class FragmentHost {
         });
     }
 
-    /** Completes when this node first runs or reads a scan, which is where the large flows of rows are. */
+    /** Completes when this node first sends or reads table rows, which is where the large flows of rows are. */
     public CompletableFuture<Void> awaitFirstScan() {
         return firstScan;
     }
@@ -141,8 +134,7 @@ public final class FragmentHost {
     }
 
     public List<ScanErrors> listScanErrors() {
-        return Stream.concat(scans.listErrors().stream(), heads.listScanErrors().stream())
-                .toList();
+        return heads.listScanErrors();
     }
 
     public InputStatistics getInputStatistics() {
@@ -153,9 +145,9 @@ public final class FragmentHost {
         return resources.meter();
     }
 
-    /** Returns whether the live output of some scan or replica is late for lack of processing time on this node. */
+    /** Returns whether the live output of some replica is late for lack of processing time on this node. */
     public boolean isOverloaded() {
-        return scans.getBusyCount() > 0 || replicas.values().stream().anyMatch(StageReplica::isOverloaded);
+        return replicas.values().stream().anyMatch(StageReplica::isOverloaded);
     }
 
     @Nullable
@@ -164,36 +156,26 @@ public final class FragmentHost {
         return replica == null || replica.isClosed() ? null : replica;
     }
 
+    /** Returns null if this node has no replica that produces {@code feed}. */
     @Nullable
-    FeedProvider findProvider(FeedId feed, long consumerFrontier) {
-        startPolling();
-        if (feed instanceof FeedId.Scan) {
-            firstScan.complete(null);
-        }
+    StageReplica findProducer(FeedId feed) {
         DeployedQuery query = queries.get(feed.queryId());
         if (query == null) {
             return null;
         }
-        QueryPlan.StageInput producer = query.getProducer(feed);
-        return switch (feed) {
-            case FeedId.Stage stage ->
-                findReplica(new FragmentId(stage.queryId(), producer.index(), stage.partition()));
-            case FeedId.Scan scan -> query.holdsInput() ? scans.findOrStart(query, scan, consumerFrontier) : null;
-        };
+        query.checkFeed(feed);
+        return findReplica(new FragmentId(feed.queryId(), feed.stage(), feed.partition()));
     }
 
     boolean isQueryOutput(FeedId feed) {
         DeployedQuery query = queries.get(feed.queryId());
-        return query != null
-                && feed instanceof FeedId.Stage stage
-                && stage.stage() == query.getEntry().stages().size() - 1
-                && stage.consumerPartition() == 0;
+        return query != null && feed.stage() == query.getEntry().stages().size() - 1 && feed.consumerPartition() == 0;
     }
 
     void recordConsumerCheckpoint(FeedId feed, String consumerNode, long time) {
         DeployedQuery query = queries.get(feed.queryId());
         if (query != null) {
-            int stage = query.findConsumerStage(query.getProducer(feed));
+            int stage = query.findConsumerStage(new QueryPlan.StageInput(false, feed.stage()));
             FragmentId consumer = new FragmentId(feed.queryId(), stage, feed.consumerPartition());
             consumerCheckpoints.recordDirectReport(new ConsumerCheckpoints.Replica(consumer, consumerNode), time);
         }
@@ -223,26 +205,18 @@ public final class FragmentHost {
 
     private void applyCatalog(CatalogSnapshot snapshot) {
         Set<Long> queryIds = new HashSet<>();
-        // The scans of a query that resumes are closed too, since one of them may have failed.
-        Set<Long> uninterruptedIds = new HashSet<>();
         assignedFragments.clear();
         for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
             queryIds.add(entry.id());
             DeployedQuery query =
                     queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities()));
-            boolean wasRunning = query.isRunning();
             query.update(entry);
-            if (wasRunning && query.isRunning()) {
-                uninterruptedIds.add(entry.id());
-            }
             collectAssignments(query);
         }
         queries.keySet().retainAll(queryIds);
         input.applyCatalog(snapshot);
         consumerCheckpoints.retainQueries(queryIds);
-        scans.retainErrorCounts(queryIds);
         heads.retainQueries(queryIds);
-        scans.retainQueries(uninterruptedIds::contains);
         failures.applyCatalog(queries, assignedFragments);
         frontiers.applyAssignments(assignedFragments);
         for (FragmentId id : List.copyOf(replicas.keySet())) {
@@ -302,13 +276,7 @@ public final class FragmentHost {
         if (assignedFragments.contains(id) && findReplica(id) == null) {
             try {
                 DeployedQuery query = Objects.requireNonNull(queries.get(id.queryId()));
-                StageReplica replica = new StageReplica(
-                        replicaServices,
-                        query.getEntry().plan().hasSingleFragment()
-                                ? heads.createRuntime(query, id)
-                                : new FragmentRuntime(endpoint, resources, query, id),
-                        query,
-                        id);
+                StageReplica replica = new StageReplica(replicaServices, heads.createRuntime(query, id), query, id);
                 replicas.put(id, replica);
                 if (id.stage() == 0) {
                     firstScan.complete(null);
@@ -332,12 +300,11 @@ public final class FragmentHost {
         }
     }
 
-    /** A node that has never run a scan or a replica needs no frequent timer. */
+    /** A node that has never run a replica needs no frequent timer. */
     private void startPolling() {
         if (!isPolling) {
             isPolling = true;
             Scheduler scheduler = endpoint.scheduler();
-            scheduler.scheduleRepeatedly(RedoExchange.PERIOD_NANOS, redoExchange::sendReports);
             scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
             scheduler.scheduleRepeatedly(MemoryGuard.PERIOD_NANOS, () -> {
                 MemoryGuard.enforceNodeQuota(replicas.values(), endpoint.capacities());
@@ -356,20 +323,16 @@ public final class FragmentHost {
     }
 
     private void poll() {
-        scans.poll();
         long now = endpoint.monotonicNanos();
-        int busyCount = scans.getBusyCount();
         for (StageReplica replica : replicas.values()) {
             if (!replica.isClosed()) {
                 try {
                     replica.poll(now);
-                    busyCount += replica.isBusy() ? 1 : 0;
                 } catch (UncheckedIOException | AustralisException exception) {
                     replica.onFailure(exception);
                 }
             }
         }
-        resources.replayGate().update(busyCount, scans.countScans() + replicas.size());
         if (now >= nextRestartNanos) {
             failures.submitFailures();
             scrubNextReplica();

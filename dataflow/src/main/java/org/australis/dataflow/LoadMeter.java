@@ -8,7 +8,6 @@ import org.australis.catalog.placement.MeasuredLoad;
 import org.australis.core.io.Clock;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
-import org.australis.dataflow.scan.ScanHost;
 import org.australis.protocol.feed.MissingInputs;
 
 /** Sums the time that this node's lanes spend on live input. */
@@ -22,10 +21,10 @@ final class LoadMeter {
     }
 
     /** Returns the load since the last call. */
-    MeasuredLoad takeLoad(ScanHost scans, Map<FragmentId, StageReplica> replicas, Map<Long, DeployedQuery> queries) {
+    MeasuredLoad takeLoad(Map<FragmentId, StageReplica> replicas, Map<Long, DeployedQuery> queries) {
         double elapsedNanos = (double) Math.max(1, clock.monotonicNanos() - startNanos);
         startNanos = clock.monotonicNanos();
-        double total = scans.takeBusyNanos() / elapsedNanos;
+        double total = 0;
         List<MeasuredLoad.Replica> movableReplicas = new ArrayList<>();
         for (Map.Entry<FragmentId, StageReplica> entry : replicas.entrySet()) {
             FragmentId id = entry.getKey();
@@ -33,9 +32,8 @@ final class LoadMeter {
             total += load;
             // A new replica cannot catch up while input is absent.
             if (load > 0
-                    && MissingInputs.weighAbsentInput(
-                                    entry.getValue().getStatus().missing())
-                            == 0) {
+                    && !MissingInputs.hasAbsentInput(
+                            entry.getValue().getStatus().missing())) {
                 String query = Objects.requireNonNull(queries.get(id.queryId()))
                         .getEntry()
                         .name();

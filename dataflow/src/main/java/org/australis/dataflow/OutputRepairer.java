@@ -235,7 +235,7 @@ final class OutputRepairer {
 
         @Override
         public void onOpen(Session opened) {
-            FeedId feed = new FeedId.Stage(source.queryId(), source.stage(), id.partition(), source.output());
+            FeedId feed = new FeedId(source.queryId(), source.stage(), id.partition(), source.output());
             opened.send(new FeedRequest.Fetch(feed, span.from(), span.to())::write);
         }
 

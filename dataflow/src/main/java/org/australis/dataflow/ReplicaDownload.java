@@ -114,7 +114,7 @@ final class ReplicaDownload implements SessionHandler {
 
     private void acceptOutput(Checkpoint copy, FeedMessage message) {
         if (message instanceof FeedMessage.Data data) {
-            outputs.get(outputIndex).accept(data.segment(), false);
+            outputs.get(outputIndex).accept(data.segment());
         } else if (message instanceof FeedMessage.Damaged damaged) {
             // This replica may be the only one that can still compute the span.
             if (!replica.tryResumeRedo()) {

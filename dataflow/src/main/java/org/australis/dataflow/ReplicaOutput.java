@@ -118,6 +118,14 @@ final class ReplicaOutput {
         gates.forEach(gate -> gate.getBroadcaster().setStalledOn(cause));
     }
 
+    /** Tells the subscribers whether the output may be late although input arrives. {@code run} is null if the replica has stopped. */
+    void announceBacklog(@Nullable StageRun run) {
+        boolean isBehind = run != null && (run.isOverloaded() || run.getStatus().state() == FeedState.CORRECTING);
+        for (DeliveryGate gate : gates) {
+            gate.getBroadcaster().setBehind(isBehind);
+        }
+    }
+
     /** Declares a stall on this fragment itself. */
     void announceAbsence() {
         setStalledOn(List.of(absence));
@@ -138,7 +146,7 @@ final class ReplicaOutput {
         for (int index = 0; index < feeds.size(); index++) {
             Segment segment = encoded.segments().get(index);
             if (segment.to() > feeds.get(index).getStableFrontier()) {
-                feeds.get(index).accept(segment, true);
+                feeds.get(index).accept(segment);
                 gates.get(index).publishStable(segment, originNanos);
             }
         }

@@ -6,7 +6,6 @@ import java.util.function.Function;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
-import org.australis.dataflow.deployment.FeedProvider;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.BacklogSender;
 import org.australis.dataflow.exchange.FeedCursor;
@@ -30,9 +29,8 @@ import org.jspecify.annotations.Nullable;
  * One replica of a stage's fragment, from its recovery until it is closed. A disk fault replaces it with a new one. This class connects
  * and polls the parts; {@link ReplicaState} has the states.
  */
-final class StageReplica implements FeedProvider {
+final class StageReplica {
     private final Endpoint endpoint;
-    private final StageRuntime runtime;
     private final DeployedQuery query;
     private final FragmentId id;
     private final ReplicaStore store;
@@ -45,7 +43,6 @@ final class StageReplica implements FeedProvider {
 
     StageReplica(ReplicaServices services, StageRuntime runtime, DeployedQuery query, FragmentId id) {
         endpoint = services.endpoint();
-        this.runtime = runtime;
         this.query = query;
         this.id = id;
         StateLoader loader = new StateLoader(query, id);
@@ -93,9 +90,6 @@ final class StageReplica implements FeedProvider {
     }
 
     void poll(long now) {
-        if (!runtime.tryBeginPoll(now, isBusy())) {
-            return;
-        }
         if (findRun() == null) {
             lifecycle.applyCatalog();
         } else {
@@ -110,6 +104,7 @@ final class StageReplica implements FeedProvider {
             lifecycle.runGuardedTask(run::poll);
         }
         if (!isClosed()) {
+            output.announceBacklog(findRun());
             repairer.poll();
             pollRecovery();
             capturer.poll();
@@ -215,12 +210,6 @@ final class StageReplica implements FeedProvider {
                 && !query.getEntry().isRepair();
     }
 
-    /** As of the last {@link #poll}. */
-    boolean isBusy() {
-        StageRun run = findRun();
-        return run != null && run.isBusy();
-    }
-
     boolean isOverloaded() {
         StageRun run = findRun();
         return run != null && run.isOverloaded();
@@ -235,16 +224,14 @@ final class StageReplica implements FeedProvider {
         return lifecycle.getState() instanceof ReplicaState.Closed;
     }
 
-    @Override
-    public LiveBroadcaster getBroadcaster(int partition) {
+    LiveBroadcaster getBroadcaster(int partition) {
         return output.getGate(partition).getBroadcaster();
     }
 
-    @Override
-    public Transfer createTransfer(Session session, int partition, Span span) {
+    BacklogSender createTransfer(Session session, int partition, Span span) {
         BacklogSender.Cursor cursor =
                 openCursor(partition, span.from(), span.to(), output.getGate(partition)::labelFetchedSegment);
-        return new BacklogSender(endpoint.scheduler(), session, cursor)::onWritable;
+        return new BacklogSender(endpoint.scheduler(), session, cursor);
     }
 
     /** {@code labeler} maps a stored segment to those that are sent. */
@@ -290,18 +277,13 @@ final class StageReplica implements FeedProvider {
         }
 
         @Override
-        public LiveBroadcaster getBroadcaster(int partition) {
-            return output.getGate(partition).getBroadcaster();
-        }
-
-        @Override
         public void publishStable(EncodedBucket bucket, long originNanos) {
             output.publishStable(bucket, originNanos);
         }
 
         @Override
-        public void pushTentative(int partition, Segment segment, long originNanos, boolean isRevision) {
-            output.getGate(partition).pushTentative(segment, originNanos, isRevision);
+        public void pushTentative(int partition, Segment segment, long originNanos) {
+            output.getGate(partition).pushTentative(segment, originNanos);
         }
 
         @Override
@@ -329,11 +311,6 @@ final class StageReplica implements FeedProvider {
             if (recovery.hasNoPeerWithLaterState()) {
                 lifecycle.recordLostState(ingestRetainedFrom);
             }
-        }
-
-        @Override
-        public void onInputFailure(String reason) {
-            lifecycle.recordError(reason);
         }
 
         @Override

@@ -109,11 +109,11 @@ class ProtocolAuthorizationTest extends AuthorizationFixture {
     void clientReadsOnlyTheLastStageAndReportsNoCheckpoint() {
         AdminMethods.QueryDescription query = cluster.getClient().describeQuery("q");
         assertThat(query.outputStage()).isPositive();
-        assertThat(isAnswered(new FeedRequest.Subscribe(
-                        new FeedId.Stage(query.id(), query.outputStage(), 0, 0), query.start())))
+        assertThat(isAnswered(
+                        new FeedRequest.Subscribe(new FeedId(query.id(), query.outputStage(), 0, 0), query.start())))
                 .isTrue();
         for (FeedId feed :
-                List.of(new FeedId.Stage(query.id(), 0, 0, 0), new FeedId.Scan(query.id(), 0, "r01", 0, 0, 2))) {
+                List.of(new FeedId(query.id(), 0, 0, 0), new FeedId(query.id(), query.outputStage(), 0, 1))) {
             assertThat(isAnswered(new FeedRequest.Subscribe(feed, query.start())))
                     .isFalse();
             assertThat(isAnswered(new FeedRequest.Fetch(feed, query.start(), 0)))

@@ -13,7 +13,6 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sites are added while another is silent, so the query's output is tentative. Sites 4 and 5 are in r3. */
 class AddedSiteFreshnessTest {
@@ -32,7 +31,6 @@ class AddedSiteFreshnessTest {
 
     /** The closed region's feed has ended, so the stage reopens its channels and has to fetch its lookback again. */
     @Test
-    @ExpectedToFail(value = "K33", withExceptions = AssertionError.class)
     void rowsOfSeveralFragmentsStayFreshWhileASiteJoinsARegionWithOnlyClosedStreams() {
         verifyAdditionAfterClose("parallelism = 2");
     }

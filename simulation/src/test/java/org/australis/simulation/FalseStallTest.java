@@ -9,12 +9,10 @@ import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FalseStallTest {
     /** The healed link retransmits after a random delay, so one seed would not reliably show a false stall. */
     @Test
-    @ExpectedToFail(value = "N446", withExceptions = AssertionError.class)
     void stateIsNotStalledWhenAReplicaRestartsJustAfterTheLinkToItsPeerHeals() {
         for (long seed = 1; seed <= 16; seed++) {
             Simulation simulation = new Simulation(seed, new Topology(2, 2, 1), List.of(Scenarios.TUMBLE));

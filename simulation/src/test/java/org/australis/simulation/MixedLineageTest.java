@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No stage combines rows that were computed over different input, and a chain's output continues after a change of replica. */
 class MixedLineageTest {
@@ -111,7 +110,6 @@ class MixedLineageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N202", withExceptions = AssertionError.class)
     void longFrameKeepsItsEarlierInputWhenOneProducerPartitionBecomesUnreachable() {
         Simulation simulation = isolateProducerPartition();
         simulation.runFor(5 * SECOND);

@@ -25,7 +25,6 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query is reported as stable only while its output is complete and current. */
 class QueryStatusTest {
@@ -127,7 +126,6 @@ class QueryStatusTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N720", withExceptions = AssertionError.class)
     void subscriptionIsStableWhileADelayedSourceIsBeforeItsStart() {
         assertThat(subscribeToDelayedSource(30).getState()).isEqualTo(FeedState.STABLE);
     }

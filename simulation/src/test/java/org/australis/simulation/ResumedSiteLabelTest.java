@@ -9,7 +9,6 @@ import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site is paused before its region is cut off, and resumed during the split. */
 class ResumedSiteLabelTest {
@@ -19,7 +18,6 @@ class ResumedSiteLabelTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N445", withExceptions = AssertionError.class)
     void versionOfSeveralFragmentsNamesAResumedSiteWhoseRowsItOmits() {
         verifyResumption(QuerySpec.of(QueryTemplate.SELF_JOIN, "parallelism = 2"));
     }

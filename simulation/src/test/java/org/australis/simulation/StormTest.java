@@ -19,7 +19,6 @@ import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Twelve regions on a ring are cut off from each other. Just after healing, the nodes and sources of two regions are paused, and no node can
@@ -45,7 +44,6 @@ class StormTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K31", withExceptions = AssertionError.class)
     void pauseAfterHealingDelaysStagedQueriesOnlyByItsDuration() {
         verifyStorm(List.of(
                 QuerySpec.of(QueryTemplate.PIPELINE, CHAIN_REGIONS, "placement = 'staged'"),

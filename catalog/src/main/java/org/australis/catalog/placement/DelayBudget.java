@@ -1,5 +1,6 @@
 package org.australis.catalog.placement;
 
+import java.util.Arrays;
 import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
@@ -28,7 +29,6 @@ final class DelayBudget {
     private final RegionTopology topology;
     private final long[] stageReserveNanos;
     private final long[] scanReserveNanos;
-    private final boolean hasHead;
     private long requiredNanos;
 
     /**
@@ -43,7 +43,6 @@ final class DelayBudget {
             List<List<String>> regionsByScan,
             List<List<String>> regionsByStage) {
         this.topology = topology;
-        hasHead = plan.hasSingleFragment();
         stageReserveNanos = new long[plan.stages().size()];
         scanReserveNanos = new long[plan.scans().size()];
         int lastStage = plan.stages().size() - 1;
@@ -66,16 +65,10 @@ final class DelayBudget {
         return subtractSlack(maxDelayNanos) - stageReserveNanos[stage];
     }
 
-    /**
-     * A head runs its scans itself, and takes the whole wait. A scan on an ingest member gains nothing by using all of its budget,
-     * because its consumer holds tentative input until its own deadline.
-     */
-    long getScanDeadlineNanos(int scan, long maxDelayNanos) {
-        if (hasHead) {
-            return getStageDeadlineNanos(0, maxDelayNanos);
-        }
-        long budgetNanos = subtractSlack(maxDelayNanos) - scanReserveNanos[scan];
-        return Math.min(budgetNanos, Math.max(budgetNanos / 2, AMPLE_SCAN_DEADLINE_NANOS));
+    /** The head runs all scans, and waits until the smallest deadline of the stages. */
+    long getScanDeadlineNanos(long maxDelayNanos) {
+        return subtractSlack(maxDelayNanos)
+                - Arrays.stream(stageReserveNanos).max().orElseThrow();
     }
 
     /** Returns the smallest bound at which healthy input meets every deadline, rounded up to 10 ms. */

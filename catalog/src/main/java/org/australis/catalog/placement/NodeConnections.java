@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.config.ClusterConfig;
@@ -33,14 +32,10 @@ final class NodeConnections {
     /** Stands for the connections of subscribers, whose locations are unknown. It is not a valid node name. */
     private static final String SUBSCRIBERS = "";
 
-    private final ClusterConfig config;
-    private final CatalogSnapshot snapshot;
     private final Map<String, Set<String>> peersByNode = new HashMap<>();
     private final QueryGroups groups;
 
     NodeConnections(ClusterConfig config, CatalogSnapshot snapshot) {
-        this.config = config;
-        this.snapshot = snapshot;
         groups = new QueryGroups(config);
         Map<List<@Nullable Object>, ScanStreams> streamsByPredicate = new HashMap<>();
         for (QueryEntry query : snapshot.list(QueryEntry.KIND).stream()
@@ -55,7 +50,7 @@ final class NodeConnections {
                 addQuery(
                         query.maxDelayNanos(),
                         query.plan(),
-                        listScanNodes(query.id(), query.plan(), inputs),
+                        listScanNodes(query.plan(), inputs),
                         query.stages().stream()
                                 .map(QueryEntry.StageAssignment::replicasByPartition)
                                 .toList());
@@ -63,21 +58,14 @@ final class NodeConnections {
         }
     }
 
-    /** Returns the nodes that normally run each scan. The name of a partition stands for members not yet chosen, and for the one that a head reads. */
-    List<List<String>> listScanNodes(long queryId, QueryPlan plan, List<ScanStreams> inputs) {
+    /** Returns the names of the partitions of each scan. Each stands for the member that a head reads. */
+    static List<List<String>> listScanNodes(QueryPlan plan, List<ScanStreams> inputs) {
         return IntStream.range(0, inputs.size())
                 .mapToObj(scan -> inputs.get(scan).regions().stream()
                         .map(region -> new PartitionId(plan.scans().get(scan).table(), region))
-                        .map(id -> plan.hasSingleFragment() ? id.toString() : findScanNode(queryId, id))
+                        .map(PartitionId::toString)
                         .toList())
                 .toList();
-    }
-
-    private String findScanNode(long queryId, PartitionId id) {
-        PartitionEntry partition = snapshot.find(PartitionEntry.KIND, id.toString());
-        return partition == null
-                ? id.toString()
-                : ScanMembers.listByPreference(config, partition, queryId).getFirst();
     }
 
     /** Returns the peers that a replica of a stage needs. {@code replicasByStage} covers at least the earlier stages. */

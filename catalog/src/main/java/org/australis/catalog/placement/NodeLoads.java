@@ -22,20 +22,16 @@ final class NodeLoads {
     /** Merging the partial aggregates of a pane of 1 s or more is a burst that delays the node's other fragments. */
     private static final double LONG_PANE_LOAD = 8;
 
-    private static final double FULL_SCAN_LOAD_PER_MEMBER = 0.3;
     private static final double PRUNED_SCAN_FRACTION = 0.25;
 
     private final Map<String, Double> loadsByNode = new HashMap<>();
-    private final Map<String, String> regionsByNode = new HashMap<>();
-    private final List<PartitionEntry> partitions;
     private final HeadGroups heads;
 
     NodeLoads(ClusterConfig config, CatalogSnapshot snapshot) {
         heads = new HeadGroups(snapshot);
-        partitions = snapshot.list(PartitionEntry.KIND);
-        config.nodes().forEach(node -> regionsByNode.put(node.name(), node.region()));
         config.catalogVoters().forEach(voter -> addLoad(voter, VOTER_LOAD));
-        partitions.forEach(partition -> partition.members().forEach(member -> addLoad(member, INGEST_MEMBER_LOAD)));
+        snapshot.list(PartitionEntry.KIND)
+                .forEach(partition -> partition.members().forEach(member -> addLoad(member, INGEST_MEMBER_LOAD)));
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
             if (!query.dropped()) {
                 addQuery(query.plan(), query.stages());
@@ -60,7 +56,7 @@ final class NodeLoads {
 
     void addReplica(String node, QueryPlan plan, int stage) {
         addLoad(node, estimateFragmentLoad(plan, plan.stages().get(stage)));
-        if (plan.hasSingleFragment()) {
+        if (stage == 0) {
             heads.addHead(node, plan);
         }
     }
@@ -75,23 +71,6 @@ final class NodeLoads {
             stages.get(index)
                     .replicasByPartition()
                     .forEach(replicas -> replicas.forEach(node -> addReplica(node, plan, stage)));
-        }
-        if (!plan.hasSingleFragment()) {
-            addMemberScans(plan);
-        }
-    }
-
-    private void addMemberScans(QueryPlan plan) {
-        for (QueryPlan.Scan scan : plan.scans()) {
-            for (PartitionEntry partition : partitions) {
-                if (partition.id().table().equals(scan.table())) {
-                    partition.members().stream()
-                            .filter(member -> regionsByNode
-                                    .getOrDefault(member, "")
-                                    .equals(partition.id().region()))
-                            .forEach(member -> addLoad(member, FULL_SCAN_LOAD_PER_MEMBER * estimateFraction(scan)));
-                }
-            }
         }
     }
 

@@ -45,7 +45,7 @@ public final class QueryPlacer {
      * @param inputs the streams of each scan
      * @throws AustralisException if an option names an unknown region, or the bound cannot be met
      */
-    public Assignment placeQuery(long queryId, QueryPlan plan, PlacementOptions options, List<ScanStreams> inputs) {
+    public Assignment placeQuery(QueryPlan plan, PlacementOptions options, List<ScanStreams> inputs) {
         List<String> allRegions = topology.listRegions();
         for (String region : options.regions()) {
             if (!allRegions.contains(region)) {
@@ -58,7 +58,7 @@ public final class QueryPlacer {
                 .flatMap(input -> input.regions().stream())
                 .distinct()
                 .toList();
-        List<List<String>> nodesByScan = connections.listScanNodes(queryId, plan, inputs);
+        List<List<String>> nodesByScan = NodeConnections.listScanNodes(plan, inputs);
         Layout layout = createLayout(plan, options, inputs, inputRegions, nodesByScan, true);
         boolean regional = !inputRegions.isEmpty() && 2 * inputRegions.size() < allRegions.size();
         if (regional
@@ -78,7 +78,7 @@ public final class QueryPlacer {
                         budget.getStageDeadlineNanos(stage, maxDelayNanos), replicasByStage.get(stage)))
                 .toList();
         List<ScanAssignment> scans = IntStream.range(0, plan.scans().size())
-                .mapToObj(scan -> new ScanAssignment(budget.getScanDeadlineNanos(scan, maxDelayNanos), Long.MAX_VALUE))
+                .mapToObj(scan -> new ScanAssignment(budget.getScanDeadlineNanos(maxDelayNanos), Long.MAX_VALUE))
                 .toList();
         loads.addQuery(plan, stages);
         connections.addQuery(maxDelayNanos, plan, nodesByScan, replicasByStage);

@@ -31,7 +31,6 @@ final class PlacementFixture {
 
     final ClusterConfig config;
     final InMemoryCatalog catalog = new InMemoryCatalog();
-    private long lastQueryId;
 
     PlacementFixture(int regionCount, int nodesPerRegion) {
         config = RingCluster.createConfig(regionCount, nodesPerRegion);
@@ -89,9 +88,6 @@ final class PlacementFixture {
 
     QueryPlacer.Assignment placeQuery(QueryPlacer placer, QueryPlan plan, PlacementOptions options) {
         return placer.placeQuery(
-                ++lastQueryId,
-                plan,
-                options,
-                List.of(ScanStreams.resolve(plan.scans().getFirst(), catalog.getSnapshot())));
+                plan, options, List.of(ScanStreams.resolve(plan.scans().getFirst(), catalog.getSnapshot())));
     }
 }

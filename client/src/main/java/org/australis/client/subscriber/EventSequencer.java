@@ -17,7 +17,6 @@ import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
-import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,7 +173,7 @@ final class EventSequencer {
                 : null;
     }
 
-    /** Returns the part of {@code pending} after the delivered output if there is one, so that it precedes a revision. */
+    /** Returns the part of {@code pending} after the delivered output if there is one, so that it precedes a later version. */
     private Span selectLivePart(Span pending) {
         Span newest = deliveredSpans.findLast();
         return newest != null && pending.from() < newest.to() && newest.to() < pending.to()
@@ -282,9 +281,7 @@ final class EventSequencer {
     private QueryEvent.Version decodeVersion(Segment segment) {
         return new QueryEvent.Version(
                 RowOrder.sort(segment.decodeRows()),
-                segment.isStable()
-                        ? List.of(backlog.withSince(stableFrontier))
-                        : MissingInputs.mergeReturnedInput(segment.missing()));
+                segment.isStable() ? List.of(backlog.withSince(stableFrontier)) : segment.missing());
     }
 
     private boolean undo(long from, long to) {

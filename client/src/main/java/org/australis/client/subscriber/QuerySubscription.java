@@ -16,7 +16,6 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedId;
-import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Overlay;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
@@ -41,8 +40,6 @@ public final class QuerySubscription {
     /** The last stage can get other replicas while the known ones stay responsive. */
     private static final long REPLICA_REFRESH_NANOS = 12 * Timestamps.SECOND;
 
-    private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
-
     private final Endpoint endpoint;
     private final AdminClient admin;
     private final String queryName;
@@ -53,6 +50,7 @@ public final class QuerySubscription {
     private final String spoolDirectory;
     private final Scheduler.Timer pollTimer;
     private final StatusTracker statusTracker;
+    private final StallDetector stallDetector;
     private final RecordLeaseRenewer leases;
 
     private AdminMethods.@Nullable QueryDescription query;
@@ -64,14 +62,6 @@ public final class QuerySubscription {
 
     /** Receives the live output of each version after that of {@link #receiver}, by id. */
     private final NavigableMap<Long, FeedReceiver> successors = new TreeMap<>();
-
-    private long connectNanos;
-    /** When a stable segment without a recent origin last extended the output. */
-    private long lastBacklogNanos = Long.MIN_VALUE;
-
-    private long outputEnd = Timestamps.BEGINNING;
-    /** The newest origin of a segment that has extended the output. A revision can have a newer one. */
-    private long outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
 
     private long lastEventNanos;
     private long nextDescribeNanos;
@@ -99,6 +89,7 @@ public final class QuerySubscription {
         this.listener = listener;
         admin = new AdminClient(endpoint);
         statusTracker = new StatusTracker(endpoint.environment().clock());
+        stallDetector = new StallDetector(endpoint.environment().clock(), POLL_PERIOD_NANOS);
         long readerId = endpoint.environment().random().nextLong();
         spoolDirectory = SPOOL_ROOT + "/" + Long.toHexString(readerId);
         leases = new RecordLeaseRenewer(endpoint, readerId);
@@ -222,7 +213,6 @@ public final class QuerySubscription {
         }
         disconnect();
         Objects.requireNonNull(merger).discardFrom(boundary);
-        outputEnd = Math.min(outputEnd, boundary);
         sequencer = createSequencer(described.versions().getLast(), previous.getStableFrontier());
         sequencer.adoptProgress(previous, boundary);
     }
@@ -284,7 +274,6 @@ public final class QuerySubscription {
     private void openFeed(AdminMethods.QueryDescription description, long start) {
         disconnect();
         deleteFeed();
-        outputEnd = Timestamps.BEGINNING;
         feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities());
         merger = new VersionMerger(
                 feed,
@@ -314,34 +303,23 @@ public final class QuerySubscription {
     private FeedReceiver connect(AdminMethods.QueryDescription description, Feed target) {
         FeedReceiver newReceiver = new FeedReceiver(
                 endpoint,
-                new FeedId.Stage(description.id(), description.outputStage(), 0, 0),
+                new FeedId(description.id(), description.outputStage(), 0, 0),
                 target,
-                FeedReceiver.Mode.ALL_REPLICAS,
                 new ReceiverListener());
         newReceiver.limitMemory(memory);
         newReceiver.limitSpan(Objects.requireNonNull(versions).findSpan(description));
         VersionMerger targetMerger = Objects.requireNonNull(merger);
-        newReceiver.setMerger(
-                (segment, isRevision) -> targetMerger.mergeSegment(segment, isRevision, description.monotonic()));
-        connectNanos = endpoint.monotonicNanos();
+        newReceiver.setMerger(segment -> targetMerger.mergeSegment(segment, description.monotonic()));
         newReceiver.setReplicas(listener.selectReplicas(description.outputNodes()));
         return newReceiver;
     }
 
     private final class ReceiverListener implements FeedReceiver.Listener {
         @Override
-        public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
+        public void onSegment(Segment segment, List<Span> changedSpans, long originNanos) {
             Objects.requireNonNull(sequencer).recordSegment(segment, changedSpans, originNanos);
-            if (segment.isStable()
-                    && segment.to() > outputEnd
-                    && query != null
-                    && originNanos < endpoint.monotonicNanos() - query.maxDelayNanos()) {
-                lastBacklogNanos = endpoint.monotonicNanos();
-            }
-            if (segment.to() > outputEnd) {
-                outputEnd = segment.to();
-                outputEndOriginNanos = Math.max(outputEndOriginNanos, originNanos);
-            }
+            stallDetector.recordSegment(
+                    segment, originNanos, Objects.requireNonNull(query).maxDelayNanos());
             if (statusTracker.isStalled()) {
                 updateStall();
             }
@@ -375,6 +353,7 @@ public final class QuerySubscription {
             // A short pause keeps the sessions; what arrives meanwhile is spooled.
             if (now - lastEventNanos > KEEPALIVE_NANOS) {
                 disconnect();
+                stallDetector.restartTimeout();
             }
             // New versions and replicas need the lease too.
             if (now >= nextDescribeNanos) {
@@ -387,7 +366,7 @@ public final class QuerySubscription {
             pollLaterVersions(versions, now);
         } else if (now - lastEventNanos > KEEPALIVE_NANOS) {
             statusTracker.recordStallCause(
-                    List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)), now);
+                    List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)));
         }
         if (!closed
                 && now >= nextDescribeNanos
@@ -488,51 +467,19 @@ public final class QuerySubscription {
     }
 
     private void updateStall() {
-        updateStall(findLiveReceiver());
-    }
-
-    private void updateStall(@Nullable FeedReceiver receiver) {
-        if (query != null && receiver != null && feed != null) {
-            List<MissingInput> cause = receiver.findStallCause(
-                    query.maxDelayNanos(), describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
+        FeedReceiver live = findLiveReceiver();
+        AdminMethods.QueryDescription description = query;
+        if (description != null && live != null && feed != null) {
+            long frontier = feed.getStableFrontier();
             statusTracker.recordBacklog(
-                    receiver.isBehind(query.maxDelayNanos())
-                                    || hasLiveOutputStopped(receiver, feed, query.maxDelayNanos())
-                            ? describeOutput(query, MissingInput.Cause.BACKLOG, feed.getStableFrontier())
+                    stallDetector.isBehind(live, description.maxDelayNanos())
+                            ? describeOutput(description, MissingInput.Cause.BACKLOG, frontier)
                             : null);
-            if (cause != null && cause.isEmpty() && isOutputOverdue(receiver, query.maxDelayNanos())) {
-                cause = List.of(describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
-            }
-            if (cause != null) {
-                long timeoutNanos = Math.max(MIN_STALL_TIMEOUT_NANOS, query.maxDelayNanos() / 2);
-                statusTracker.recordStallCause(
-                        cause, Math.max(connectNanos, receiver.getNewestOriginNanos()) + timeoutNanos);
-            }
+            statusTracker.recordStallCause(stallDetector.updateStallCause(
+                    live,
+                    description.maxDelayNanos(),
+                    () -> describeOutput(description, MissingInput.Cause.ABSENT, frontier)));
         }
-    }
-
-    /**
-     * Returns whether, by the next poll, no input of the last {@code maxDelayNanos} has extended the output. Output without an origin
-     * postpones a stall, but is no evidence that the output is current.
-     */
-    private boolean hasLiveOutputStopped(FeedReceiver live, Feed output, long maxDelayNanos) {
-        long timeoutNanos = maxDelayNanos - POLL_PERIOD_NANOS;
-        long overdueNanos = endpoint.monotonicNanos() - timeoutNanos;
-        if (live.getNewestOriginNanos() != OriginTimeline.NO_ORIGIN) {
-            return Math.min(live.getNewestOriginNanos(), outputEndOriginNanos) < overdueNanos;
-        }
-        // No output is due before the start of the query or subscription, and only the wall clock shows that it has
-        // passed.
-        return connectNanos < overdueNanos
-                && output.getStableFrontier() < endpoint.environment().clock().wallNanos() - timeoutNanos;
-    }
-
-    /** Returns whether live output has stopped for {@code maxDelayNanos} by the next poll, although no replica has reported a reason. */
-    private boolean isOutputOverdue(FeedReceiver live, long maxDelayNanos) {
-        long timeoutNanos = maxDelayNanos - POLL_PERIOD_NANOS;
-        return live.getNewestOriginNanos() != OriginTimeline.NO_ORIGIN
-                && endpoint.monotonicNanos() - Math.max(live.getNewestOriginNanos(), lastBacklogNanos) > timeoutNanos
-                && !(statusTracker.isStalled() ? live.isProducerBusy() : live.isBehind(timeoutNanos));
     }
 
     private void deliverEvents() {
@@ -599,6 +546,7 @@ public final class QuerySubscription {
         if (receiver != null) {
             receiver.close();
             receiver = null;
+            stallDetector.restartTimeout();
         }
     }
 

@@ -24,7 +24,6 @@ final class StatusTracker {
     private List<MissingInput> stalledOn = List.of();
     private @Nullable MissingInput backlog;
     private long resumptionNanos;
-    private long reportNanos;
 
     StatusTracker(Clock clock) {
         this.clock = clock;
@@ -38,15 +37,11 @@ final class StatusTracker {
         return phase == Phase.STALLED;
     }
 
-    /** Records why no input arrives, or an empty list if some does. Paused streams are listed only if no other input is absent.
-     *
-     * @param timeoutEndNanos before this time, a stall that begins now does not show in the status
-     */
-    void recordStallCause(List<MissingInput> report, long timeoutEndNanos) {
+    /** Records why no input arrives, or an empty list if some does. Paused streams are listed only if no other input is absent. */
+    void recordStallCause(List<MissingInput> report) {
         List<MissingInput> cause = MissingInputs.mergeSilentInput(report);
         boolean isPaused = !cause.isEmpty() && cause.stream().allMatch(StatusTracker::isPaused);
-        if (isPaused || MissingInputs.weighAbsentInput(cause) > 0) {
-            reportNanos = phase == Phase.FLOWING ? timeoutEndNanos : reportNanos;
+        if (isPaused || MissingInputs.hasAbsentInput(cause)) {
             phase = Phase.STALLED;
             stalledOn =
                     cause.stream().filter(entry -> isPaused || !isPaused(entry)).toList();
@@ -76,7 +71,7 @@ final class StatusTracker {
     /** Derives the status from the delivered output, and returns whether its state or its absent input has changed. */
     boolean updateStatus(FeedState outputState, List<MissingInput> outputMissing) {
         QueryEvent.Status previous = status;
-        status = switch (clock.monotonicNanos() < reportNanos ? Phase.FLOWING : phase) {
+        status = switch (phase) {
             case FLOWING ->
                 outputState == FeedState.STABLE && backlog != null
                         ? new QueryEvent.Status(FeedState.CORRECTING, List.of(backlog))

@@ -5,16 +5,12 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.RowHash;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.exchange.SegmentMerger;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Overlay;
 import org.australis.dataflow.feed.Segment;
-import org.australis.protocol.feed.MissingInputs;
-import org.australis.protocol.feed.MissingInputs.SetRelation;
 
 /**
  * The versions of each span that a subscriber holds. The first is in the feed, and each further one in an {@link Overlay}.
@@ -22,9 +18,8 @@ import org.australis.protocol.feed.MissingInputs.SetRelation;
  * <p>Invariants:
  *
  * <ul>
- *   <li>Each version of a span has a site, a fragment or a part of one that each other lacks, unless that one lacks unknown
- *       streams. So a complete version is the only one.
- *   <li>A version is removed only for one that has all of its input, which takes its index.
+ *   <li>Each version of a span has input that each other lacks. So a complete version is the only one.
+ *   <li>A version is removed only for one that has a strict superset of its input, which takes its index.
  *   <li>In a monotonic query, no tentative row is removed until the input is complete.
  * </ul>
  */
@@ -42,13 +37,13 @@ final class VersionMerger {
     }
 
     /**
-     * Implements {@link SegmentMerger#mergeSegment}.
+     * Stores {@code segment}, and returns the spans that must be delivered again or for the first time.
      *
      * @param isMonotonic whether more input only adds rows, so that a row of any version is true for all input
      */
-    List<Span> mergeSegment(Segment segment, boolean isRevision, boolean isMonotonic) {
+    List<Span> mergeSegment(Segment segment, boolean isMonotonic) {
         if (isComplete(segment)) {
-            List<Span> changedSpans = feed.accept(segment, isRevision);
+            List<Span> changedSpans = feed.accept(segment);
             for (Overlay overlay : overlays) {
                 overlay.remove(segment.from(), segment.to());
                 overlay.removeBefore(feed.getStableFrontier());
@@ -59,12 +54,12 @@ final class VersionMerger {
         for (List<Segment> versions : readVersions(Math.max(segment.from(), feed.getStableFrontier()), segment.to())) {
             Segment incoming = segment.slice(
                     versions.getFirst().from(), versions.getFirst().to());
-            if (!isComplete(versions.getFirst()) && mergeVersion(versions, incoming, isRevision, isMonotonic)) {
+            if (!isComplete(versions.getFirst()) && mergeVersion(versions, incoming, isMonotonic)) {
                 changedSpans.add(incoming.from(), incoming.to());
             }
         }
         for (Span gap : feed.findGaps(segment.from(), segment.to())) {
-            feed.accept(segment.slice(gap.from(), gap.to()), isRevision);
+            feed.accept(segment.slice(gap.from(), gap.to()));
             changedSpans.add(gap.from(), gap.to());
         }
         return changedSpans.toList();
@@ -95,23 +90,19 @@ final class VersionMerger {
     }
 
     /** Returns whether the span must be delivered again. All segments have the same span. */
-    private boolean mergeVersion(List<Segment> versions, Segment incoming, boolean isRevision, boolean isMonotonic) {
+    private boolean mergeVersion(List<Segment> versions, Segment incoming, boolean isMonotonic) {
         List<Segment> merged = new ArrayList<>();
         List<Segment> replaced = new ArrayList<>();
         int incomingIndex = versions.size();
         for (int index = 0; index < versions.size(); index++) {
             Segment old = versions.get(index);
-            SetRelation relation = compareAbsentInput(incoming, old);
-            if (relation == SetRelation.INCOMPARABLE) {
-                merged.add(old);
-            } else if (isMonotonic && relation != SetRelation.SUBSET) {
-                // A site that both versions name may be absent from different parts of their input.
-                return updateVersion(index, old, addRows(old, List.of(incoming)));
-            } else if (relation == SetRelation.SUPERSET
-                    || (relation == SetRelation.EQUAL && !(isRevision && mayHaveOtherInput(incoming, old)))) {
+            if (!old.lacksInputOf(incoming)) {
                 return false;
+            }
+            if (incoming.lacksInputOf(old)) {
+                merged.add(old);
             } else {
-                (isMonotonic || !mayLackInputOf(incoming, old) ? replaced : merged).add(old);
+                replaced.add(old);
                 incomingIndex = Math.min(incomingIndex, index);
             }
         }
@@ -126,35 +117,6 @@ final class VersionMerger {
             }
         }
         return hasChanged;
-    }
-
-    /** Both versions name the same absent sites and fragments. Equal spans prove no equal input, since each can have holes. */
-    private static boolean mayHaveOtherInput(Segment version, Segment other) {
-        return (lacksOtherSpan(other, version) || !lacksOtherSpan(version, other)) && haveDifferentRows(version, other);
-    }
-
-    /** {@code version} names no other absent site or fragment than {@code other} does. */
-    private static boolean mayLackInputOf(Segment version, Segment other) {
-        return lacksOtherSpan(version, other)
-                || (MissingInputs.lacksUnknownStreams(version.missing())
-                        && !RowMultisets.containsAllRows(version.decodeRows(), other.decodeRows()));
-    }
-
-    private static boolean lacksOtherSpan(Segment version, Segment other) {
-        return MissingInputs.lacksOtherSpan(version.missing(), other.missing(), version.from(), version.to());
-    }
-
-    private static boolean haveDifferentRows(Segment first, Segment second) {
-        return RowHash.computeDigest(first.decodeRows()) != RowHash.computeDigest(second.decodeRows());
-    }
-
-    /** Stores {@code updated} if it has other rows than {@code old}, and returns whether it has. */
-    private boolean updateVersion(int index, Segment old, Segment updated) {
-        boolean hasOtherRows = haveDifferentRows(old, updated);
-        if (hasOtherRows) {
-            storeVersion(index, updated);
-        }
-        return hasOtherRows;
     }
 
     private void storeVersion(int index, Segment version) {
@@ -202,18 +164,6 @@ final class VersionMerger {
     }
 
     private static boolean isComplete(Segment segment) {
-        return MissingInputs.haveSameAbsentInput(segment.missing(), List.of());
-    }
-
-    private static SetRelation compareAbsentInput(Segment version, Segment other) {
-        if (version.getLabel().absentSpans().isEmpty()
-                && other.getLabel().absentSpans().isEmpty()) {
-            return MissingInputs.compareAbsentInput(version.missing(), other.missing());
-        }
-        boolean hasOtherInput = other.getLabel().lacksInputOf(version.getLabel(), version.from(), version.to());
-        if (version.getLabel().lacksInputOf(other.getLabel(), version.from(), version.to())) {
-            return hasOtherInput ? SetRelation.INCOMPARABLE : SetRelation.SUPERSET;
-        }
-        return hasOtherInput ? SetRelation.SUBSET : SetRelation.EQUAL;
+        return segment.getLabel().isComplete();
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.dataflow.exchange;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.australis.core.time.Span;
@@ -12,6 +11,7 @@ import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.FeedRequest;
 import org.australis.dataflow.feed.LabelCodec;
+import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Service;
 import org.australis.transport.session.Session;
@@ -21,22 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills a consumer's gaps, one span at a time, from one replica at a time. */
 final class BacklogFetcher implements SessionHandler {
-    private static final long IDLE_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
-    private static final long SILENCE_TIMEOUT_NANOS = Timestamps.SECOND;
-    /** Tentative gaps are fetched only once the stable frontier has stood still for this long. */
-    private static final long BLOCKED_NANOS = 2 * Timestamps.SECOND;
 
     /** After healing, stable output usually resumes within this time, and tentative history would be fetched in vain. */
     private static final long HEALING_GRACE_NANOS = 8 * Timestamps.SECOND;
-
-    private static final long GAP_RETRY_NANOS = 5 * Timestamps.SECOND;
 
     private final FeedReceiver receiver;
     private final Endpoint endpoint;
     private final FeedId feedId;
     private final Feed feed;
     private final LabelCodec labels = new LabelCodec();
-    /** Spans beyond the stable frontier that have been fetched, and for which no revision can have been missed since. */
+    /** Spans beyond the stable frontier that have been fetched, and for which no later version can have been missed since. */
     private final SpanSet verifiedSpans = new SpanSet();
 
     private long unverifiedEnd = Timestamps.BEGINNING;
@@ -45,13 +39,9 @@ final class BacklogFetcher implements SessionHandler {
     private @Nullable Upstream silentSource;
 
     private final TransferTimeout timeout;
-    private @Nullable Upstream followed;
     private @Nullable Session session;
     private FeedRequest.@Nullable Fetch request;
     private boolean isTentativeFetch;
-    private OpenWindows openWindows = OpenWindows.NONE;
-    private long dueFrontier = Timestamps.BEGINNING;
-    private boolean postponed;
     private long lastActivityNanos;
     private long lastStableFrontier;
     private long lastStableAdvanceNanos;
@@ -69,44 +59,7 @@ final class BacklogFetcher implements SessionHandler {
         lastStableAdvanceNanos = createdNanos;
     }
 
-    void setPostponed(boolean isPostponed) {
-        postponed = isPostponed;
-        if (postponed) {
-            close();
-        }
-    }
-
-    /** Fetches tentative spans only from {@code upstream}, and at once if the feed lacks part of that replica's lineage. */
-    void setFollowedUpstream(@Nullable Upstream upstream) {
-        if (upstream != null && !upstream.equals(followed) && feed.hasDiscontinuity()) {
-            verifiedSpans.remove(Timestamps.BEGINNING, Timestamps.END);
-            unverifiedEnd = feed.getLiveFrontier();
-            nextGapRetryNanos = endpoint.monotonicNanos();
-        }
-        followed = upstream;
-    }
-
-    void setOpenWindows(OpenWindows windows) {
-        openWindows = windows;
-    }
-
-    void setDueFrontier(long frontier) {
-        dueFrontier = frontier;
-    }
-
-    void recordConsumerProgress() {
-        nextGapRetryNanos = Math.max(nextGapRetryNanos, endpoint.monotonicNanos() + BLOCKED_NANOS);
-    }
-
-    boolean isPostponed() {
-        return postponed;
-    }
-
-    boolean isFetchingStable() {
-        return request != null && !isTentativeFetch;
-    }
-
-    /** Notes that live segments or revisions before {@code time} may have been missed. */
+    /** Notes that live segments before {@code time} may have been missed. */
     void recordSkippedSegments(long time) {
         verifiedSpans.remove(Timestamps.BEGINNING, Timestamps.END);
         unverifiedEnd = Math.max(unverifiedEnd, time);
@@ -118,8 +71,7 @@ final class BacklogFetcher implements SessionHandler {
     /** Starts a fetch if a replica has announced stable segments that the feed lacks. */
     void fetchStable(List<Upstream> upstreams) {
         long from = feed.getStableFrontier();
-        if (postponed
-                || from < receiver.getAcceptedSpan().from()
+        if (from < receiver.getAcceptedSpan().from()
                 || receiver.hasPendingConfirmations()
                 || !feed.hasSpaceForBacklog()) {
             return;
@@ -137,14 +89,15 @@ final class BacklogFetcher implements SessionHandler {
     }
 
     /** Abandons a fetch from a failed replica, and starts one that is due. */
-    void poll(List<Upstream> stableSources, List<Upstream> tentativeSources) {
+    void poll(List<Upstream> upstreams) {
         long now = endpoint.monotonicNanos();
         if (source != null
-                && (!source.isResponsive(SILENCE_TIMEOUT_NANOS)
-                        || (request == null && now - lastActivityNanos > IDLE_TIMEOUT_NANOS))) {
+                && (!source.canContinueFetch()
+                        || (request == null
+                                && now - lastActivityNanos > endpoint.timeouts().sessionTimeoutNanos()))) {
             close();
         }
-        if (source != null && request != null && hasOtherSource(stableSources, source) && timeout.tryExpire()) {
+        if (source != null && request != null && hasOtherSource(upstreams, source) && timeout.tryExpire()) {
             silentSource = source;
             close();
         }
@@ -153,81 +106,29 @@ final class BacklogFetcher implements SessionHandler {
             lastStableAdvanceNanos = now;
             verifiedSpans.remove(Timestamps.BEGINNING, lastStableFrontier);
         }
-        fetchStable(stableSources);
-        if (now - lastStableAdvanceNanos > BLOCKED_NANOS && now >= nextGapRetryNanos) {
-            fetchTentative(tentativeSources);
-        }
-    }
-
-    /** Fetches a gap that begins at or after {@code recentFrom}, as a failover leaves. Its rows are due before any backlog is fetched. */
-    void fetchRecentGap(List<Upstream> upstreams, long recentFrom) {
-        if (request != null
-                || recentFrom >= feed.getLiveFrontier()
-                || feed.getLiveFrontier() <= feed.getStableFrontier()) {
-            return;
-        }
-        for (Span gap : feed.findGaps(Timestamps.subtract(recentFrom, 1), feed.getLiveFrontier())) {
-            if (gap.from() < Math.max(recentFrom, feed.getEvictedEnd())
-                    || verifiedSpans.contains(gap.from(), gap.to())) {
-                continue;
-            }
-            for (Upstream upstream : upstreams) {
-                if (isUsable(upstream)
-                        && upstream.getLiveFrontier() >= gap.to()
-                        && (followed == null || upstream.equals(followed))
-                        && !upstream.wasBusyWithin(endpoint.timeouts().sessionTimeoutNanos())) {
-                    startFetch(upstream, gap.from(), gap.to());
-                    isTentativeFetch = true;
-                    return;
-                }
-            }
-        }
-    }
-
-    /** Fetches the due windows of a scan that receives no input at any replica. */
-    void fetchOpenWindows(List<Upstream> upstreams) {
-        long from = feed.getLiveFrontier();
-        if (request != null
-                || postponed
-                || from >= dueFrontier
-                || upstreams.stream()
-                        .anyMatch(upstream ->
-                                upstream.isResponsive(SILENCE_TIMEOUT_NANOS) && !upstream.lacksAllInput())) {
-            return;
-        }
-        for (Upstream upstream : upstreams) {
-            long to =
-                    openWindows.findDueEnd(Math.max(upstream.getLiveFrontier(), feed.getStableFrontier()), dueFrontier);
-            if (isUsable(upstream)
-                    && upstream.getLiveFrontier() <= from
-                    && to > from
-                    && !verifiedSpans.contains(from, to)) {
-                startFetch(upstream, from, to);
-                isTentativeFetch = true;
-                return;
-            }
+        fetchStable(upstreams);
+        // Tentative gaps are fetched only once the stable frontier stands still.
+        if (now - lastStableAdvanceNanos > 2 * endpoint.timeouts().sessionTimeoutNanos() / 3
+                && now >= nextGapRetryNanos) {
+            fetchTentative(upstreams);
         }
     }
 
     private void fetchTentative(List<Upstream> upstreams) {
-        if (request != null || postponed) {
+        if (request != null) {
             return;
         }
         Upstream best = upstreams.stream()
-                .filter(upstream -> isUsable(upstream) && upstream.getLiveFrontier() > lastStableFrontier)
-                .filter(upstream -> followed == null || upstream.equals(followed))
-                .min(Comparator.comparingInt(Upstream::getAbsentWeight))
+                .filter(upstream -> upstream.acceptsFetch() && upstream.getLiveFrontier() > lastStableFrontier)
+                .reduce((first, second) -> second.hasMoreInputThan(first.getNewestLabel()) ? second : first)
                 .orElse(null);
-        // A busy producer is about to have more, or stable, output.
-        if (best == null || best.wasBusyWithin(endpoint.timeouts().sessionTimeoutNanos())) {
+        if (best == null) {
             return;
         }
         SpanSet dueSpans = new SpanSet();
         dueSpans.add(lastStableFrontier, Math.min(unverifiedEnd, best.getLiveFrontier()));
         feed.findGaps(lastStableFrontier, best.getLiveFrontier()).forEach(gap -> dueSpans.add(gap.from(), gap.to()));
-        dueSpans.remove(
-                Timestamps.BEGINNING,
-                Math.max(feed.getEvictedEnd(), receiver.getAcceptedSpan().from()));
+        dueSpans.remove(Timestamps.BEGINNING, receiver.getAcceptedSpan().from());
         dueSpans.remove(receiver.getAcceptedSpan().to(), Timestamps.END);
         verifiedSpans.toList().forEach(span -> dueSpans.remove(span.from(), span.to()));
         Span newest = dueSpans.findLast();
@@ -238,7 +139,7 @@ final class BacklogFetcher implements SessionHandler {
             // A gap that the replica did not have either is requested again later.
             verifiedSpans.remove(Timestamps.BEGINNING, Timestamps.END);
             unverifiedEnd = Timestamps.BEGINNING;
-            nextGapRetryNanos = endpoint.monotonicNanos() + GAP_RETRY_NANOS;
+            nextGapRetryNanos = endpoint.monotonicNanos() + endpoint.timeouts().sessionTimeoutNanos();
         }
     }
 
@@ -247,11 +148,7 @@ final class BacklogFetcher implements SessionHandler {
     }
 
     private boolean hasStableBacklog(Upstream upstream) {
-        return upstream.getStableFrontier() > feed.getStableFrontier() && isUsable(upstream);
-    }
-
-    private static boolean isUsable(Upstream upstream) {
-        return upstream.acceptsFetch() && upstream.isResponsive(SILENCE_TIMEOUT_NANOS);
+        return upstream.getStableFrontier() > feed.getStableFrontier() && upstream.acceptsFetch();
     }
 
     private void startFetch(Upstream upstream, long from, long to) {
@@ -291,7 +188,7 @@ final class BacklogFetcher implements SessionHandler {
         timeout.recordActivity();
         switch (FeedMessage.read(reader, labels)) {
             case FeedMessage.Data data -> {
-                receiver.acceptFetched(Objects.requireNonNull(source), data.segment());
+                receiver.mergeSegment(data.segment(), OriginTimeline.NO_ORIGIN);
                 if (!isTentativeFetch && feed.isStablePrefixFull()) {
                     close();
                 }

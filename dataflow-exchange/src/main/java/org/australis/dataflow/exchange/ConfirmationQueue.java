@@ -39,7 +39,7 @@ final class ConfirmationQueue {
     private void scheduleSlice() {
         if (!isScheduled) {
             isScheduled = true;
-            environment.scheduler().executeComputation(FeedReceiver.LONG_OUTAGE_NANOS, this::runSlice);
+            environment.scheduler().executeComputation(environment.timeouts().sessionTimeoutNanos(), this::runSlice);
         }
     }
 

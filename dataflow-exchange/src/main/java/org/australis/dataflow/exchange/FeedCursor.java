@@ -87,8 +87,7 @@ public final class FeedCursor implements BacklogSender.Cursor {
             stepEnd = feed.findStepEnd(position, end, Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP));
             for (Segment segment : feed.read(position, stepEnd)) {
                 for (Segment part : labeler.apply(segment)) {
-                    session.send(
-                            writer -> new FeedMessage.Data(part, OriginTimeline.NO_ORIGIN, true).write(writer, labels));
+                    session.send(writer -> new FeedMessage.Data(part, OriginTimeline.NO_ORIGIN).write(writer, labels));
                 }
             }
         } catch (AustralisException | UncheckedIOException exception) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.australis.core.io.Capacities;
@@ -13,7 +12,6 @@ import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.MissingInput;
-import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +24,11 @@ public final class Feed {
 
     private final SegmentLog log;
     private final Overlay overlay;
-    private final FollowedView followedView = new FollowedView();
-
-    /** The times of the resets that have been stored. Their segments may have been replaced since. */
-    private final TreeSet<Long> resetTimes = new TreeSet<>();
 
     private final int stepRowCount;
     private final int prefetchBytes;
     private long liveFrontier;
     private long quotaBytes = Long.MAX_VALUE;
-    private long evictedEnd = Timestamps.BEGINNING;
     private @Nullable Runnable deferralListener;
 
     public Feed(Storage storage, String directory, long start) {
@@ -77,47 +70,12 @@ public final class Feed {
     /** Returns what the newest segment lacks. */
     public List<MissingInput> getMissingAtLiveFrontier() {
         Segment last = overlay.findLast();
-        return last == null ? List.of() : MissingInputs.mergeReturnedInput(last.missing());
-    }
-
-    /** Returns the lineage of a span that ends by {@link #findAbsenceChange}. */
-    public Lineage findLineage(long from, long to) {
-        if (from < log.getEnd()) {
-            return Lineage.COMPLETE;
-        }
-        List<Segment> segments = read(from, to);
-        return segments.isEmpty() ? Lineage.ABSENT : Lineage.concatenateLineages(segments);
-    }
-
-    /** Returns the latest reset in the tentative segments, or null. */
-    public @Nullable LineageReset findLastReset() {
-        while (!resetTimes.isEmpty()) {
-            long time = resetTimes.getLast();
-            Segment segment = overlay.findStartingAt(time);
-            if (segment != null
-                    && segment.getLineage().isResetAt(time)
-                    && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
-                return new LineageReset(time, segment.missing());
-            }
-            resetTimes.removeLast();
-        }
-        return null;
-    }
-
-    public Lineage getLineageAtLiveFrontier() {
-        Segment last = overlay.findLast();
-        return last == null ? Lineage.COMPLETE : last.getLineage();
+        return last == null ? List.of() : last.missing();
     }
 
     /** Returns the start of the first stable segment beyond the stable frontier, or {@code Timestamps.END}. */
     public long findEarlyStableStart() {
         return overlay.findFirstStableStart();
-    }
-
-    /** Returns whether any stable segment, also an early one, ends after {@code time}. */
-    public boolean hasStableSegmentAfter(long time) {
-        return log.getEnd() > time
-                || overlay.findOverlapping(time, Timestamps.END).stream().anyMatch(Segment::isStable);
     }
 
     /** Returns the parts of a span for which the feed has no segment. */
@@ -126,16 +84,15 @@ public final class Feed {
     }
 
     /**
-     * Merges a segment. Stable content is never replaced. Tentative content is replaced by stable content, by content
-     * from which less input is absent and, if {@code isRevision}, by content from which as much is absent.
+     * Merges a segment. Stable content is never replaced. Tentative content is replaced by stable content, and by content
+     * over a strict superset of its input.
      *
      * @return the spans whose rows or absent input have changed, which includes spans that had no segment
      */
-    public List<Span> accept(Segment segment, boolean isRevision) {
+    public List<Span> accept(Segment segment) {
         if (segment.to() <= log.getEnd()) {
             return List.of();
         }
-        followedView.recordSegment(segment);
         boolean isNewest = segment.from() >= liveFrontier;
         liveFrontier = Math.max(liveFrontier, segment.to());
         Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
@@ -149,12 +106,11 @@ public final class Feed {
             replaced.add(gap.from(), gap.to());
             changed.add(gap.from(), gap.to());
         }
-        int weight = MissingInputs.weighAbsentInput(incoming.missing());
         for (Segment overlapping : overlay.findOverlapping(incoming.from(), incoming.to())) {
             Segment old = overlapping.slice(incoming.from(), incoming.to());
-            int oldWeight = MissingInputs.weighAbsentInput(old.missing());
 
-            if (weight < oldWeight || (weight == oldWeight && weight > 0 && winsTie(incoming, old, isRevision))) {
+            if (old.lacksInputOf(incoming)
+                    && !incoming.slice(old.from(), old.to()).lacksInputOf(old)) {
                 replaced.add(old.from(), old.to());
                 changed.add(old.from(), old.to());
             } else if (incoming.isStable() && !old.isStable()) {
@@ -172,68 +128,6 @@ public final class Feed {
     }
 
     /**
-     * Stores a tentative segment in place of any other tentative content, so that the feed repeats one producer's lineage.
-     *
-     * @return as {@link #accept}
-     */
-    public List<Span> overwriteSpan(Segment segment) {
-        if (segment.to() <= log.getEnd()) {
-            return List.of();
-        }
-        liveFrontier = Math.max(liveFrontier, segment.to());
-        Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
-        SpanSet changed = new SpanSet();
-        changed.add(incoming.from(), incoming.to());
-        if (incoming.getLineage().isResetAt(incoming.from())) {
-            resetTimes.headSet(log.getEnd()).clear();
-            resetTimes.add(incoming.from());
-        }
-        for (Segment overlapping : overlay.findOverlapping(incoming.from(), incoming.to())) {
-            Segment old = overlapping.slice(incoming.from(), incoming.to());
-            if (old.isStable()
-                    || (old.getLineage().equalsInSpan(incoming.getLineage(), old.from(), old.to())
-                            && !MissingInputs.lacksOtherInput(old.missing(), incoming.missing())
-                            && !haveDifferentRows(old, incoming))) {
-                changed.remove(old.from(), old.to());
-            }
-        }
-        changed.toList().forEach(span -> store(incoming.slice(span.from(), span.to())));
-        return changed.toList();
-    }
-
-    /** Returns whether the feed has a gap or a change of lineage between its stable and live frontiers. */
-    public boolean hasDiscontinuity() {
-        long cursor = log.getEnd();
-        Lineage lineage = Lineage.COMPLETE;
-        for (Segment segment : overlay.findOverlapping(cursor, Timestamps.END)) {
-            if (segment.from() > cursor || !lineage.isContinuedBy(segment.getLineage(), cursor)) {
-                return true;
-            }
-            cursor = segment.to();
-            lineage = segment.getLineage();
-        }
-        return false;
-    }
-
-    /**
-     * Returns a revision of the stored version, followed by those of its parts that weigh more, with the stored label. A
-     * revision can list both a fragment and the sites that its absence had hidden. It can also lack input that the stored
-     * version had, if an upstream version was replaced; the stored label is then false for its rows, and is not applied.
-     */
-    public List<Segment> labelAsImprovement(Segment revision) {
-        int weight = MissingInputs.weighAbsentInput(revision.missing());
-        List<Segment> parts = new ArrayList<>(List.of(revision));
-        for (Segment old : overlay.findOverlapping(revision.from(), revision.to())) {
-            int oldWeight = MissingInputs.weighAbsentInput(old.missing());
-            if (oldWeight < weight && MissingInputs.coversAbsentInput(old.missing(), revision.missing())) {
-                parts.add(revision.slice(old.from(), old.to())
-                        .withMissing(MissingInputs.copySiteSpans(old.missing(), revision.missing())));
-            }
-        }
-        return parts;
-    }
-
-    /**
      * Makes the segments of a span stable, if they are complete and their rows have the digest of the stable rows.
      *
      * @return whether the whole span is stable now
@@ -245,7 +139,7 @@ public final class Feed {
         }
         long storedDigest = 0;
         for (Segment stored : overlay.findOverlapping(span.from(), span.to())) {
-            if (MissingInputs.weighAbsentInput(stored.missing()) > 0) {
+            if (!stored.getLabel().isComplete()) {
                 return false;
             }
             storedDigest += stored.slice(span.from(), span.to()).computeDigest();
@@ -256,24 +150,6 @@ public final class Feed {
         overlay.markStable(span.from(), span.to());
         extendStablePrefix();
         return true;
-    }
-
-    /** Returns the parts of a segment's span in which the feed lacks input that the segment has. */
-    public List<Span> findSpansLackingInputOf(Segment segment) {
-        List<Span> spans = new ArrayList<>();
-        for (Segment old : overlay.findOverlapping(segment.from(), segment.to())) {
-            if (MissingInputs.lacksOtherInput(old.missing(), segment.missing())) {
-                spans.add(new Span(Math.max(old.from(), segment.from()), Math.min(old.to(), segment.to())));
-            }
-        }
-        return spans;
-    }
-
-    /** Stores the {@link #findSpansLackingInputOf} a tentative segment, however much else it lacks, and returns them. */
-    public List<Span> replaceSpansLackingInputOf(Segment segment) {
-        List<Span> spans = findSpansLackingInputOf(segment);
-        spans.forEach(span -> store(segment.slice(span.from(), span.to())));
-        return spans;
     }
 
     /** Returns the parts of the segments in {@code [from, to)}, in time order. Gaps are omitted. */
@@ -324,33 +200,6 @@ public final class Feed {
             }
         }
         return limit;
-    }
-
-    /** Returns the first time in {@code (from, limit]} at which a gap begins or ends, or the absent input changes. */
-    public long findAbsenceChange(long from, long limit) {
-        if (limit <= log.getEnd()) {
-            return limit;
-        }
-        long cursor = Math.max(from, log.getEnd());
-        List<MissingInput> missing = List.of();
-        Lineage lineage = Lineage.COMPLETE;
-        for (Segment segment : overlay.findOverlapping(cursor, limit)) {
-
-            if (cursor == from && segment.from() > from) {
-                return segment.from();
-            }
-            if (cursor > from
-                    && (segment.from() > cursor
-                            || !lineage.isContinuedBy(segment.getLineage(), cursor)
-                            || !MissingInputs.haveSameAbsentInput(segment.missing(), missing)
-                            || !MissingInputs.haveEquivalentSpans(segment.missing(), missing, from))) {
-                return cursor;
-            }
-            missing = segment.missing();
-            lineage = segment.getLineage();
-            cursor = segment.to();
-        }
-        return cursor == from ? limit : Math.min(cursor, limit);
     }
 
     /** Discards the stable segments before {@code time}. Under a quota, this may advance the stable frontier. */
@@ -420,29 +269,13 @@ public final class Feed {
 
     /**
      * Limits the size of a consumer's feed. The stable prefix grows only up to the quota, and later segments wait beyond
-     * it. If those exceed the rest of the quota, the ones before {@code neededFrom} are evicted, to be fetched again.
+     * it. If those exceed the rest of the quota, they are evicted, to be fetched again.
      */
-    public void applyQuota(long newQuotaBytes, long neededFrom) {
+    public void applyQuota(long newQuotaBytes) {
         quotaBytes = newQuotaBytes;
-        if (!overlay.isEmpty()
-                && neededFrom > evictedEnd
-                && log.countBytes() + overlay.getSpilledBytes() >= quotaBytes) {
-            overlay.removeBefore(neededFrom);
-            evictedEnd = neededFrom;
+        if (!overlay.isEmpty() && log.countBytes() + overlay.getSpilledBytes() >= quotaBytes) {
+            overlay.removeBefore(Timestamps.END);
         }
-    }
-
-    /**
-     * Notes that the consumer has read up to {@code time}. While the storage is congested, such segments beyond the stable
-     * prefix are evicted instead of written, to be fetched again.
-     */
-    public void recordConsumption(long time) {
-        overlay.allowEvictionBefore(time);
-    }
-
-    /** Returns the time before which a gap may be due to the quota or to congestion. */
-    public long getEvictedEnd() {
-        return Math.max(evictedEnd, overlay.getEvictedEnd());
     }
 
     public boolean isStablePrefixFull() {
@@ -463,17 +296,6 @@ public final class Feed {
     public void close() {
         log.close();
         overlay.removeBefore(Timestamps.END);
-    }
-
-    /** Of two views that lack as much, the one that the feed has followed wins, so rows that it has shown do not vanish. */
-    private boolean winsTie(Segment incoming, Segment old, boolean isRevision) {
-        boolean continuesView = followedView.isContinuedBy(incoming);
-        if (continuesView != followedView.isContinuedBy(old)) {
-            return continuesView;
-        }
-        return isRevision
-                && (MissingInputs.lacksOtherSpan(old.missing(), incoming.missing(), old.from(), old.to())
-                        || haveDifferentRows(old, incoming));
     }
 
     private static boolean haveDifferentRows(Segment old, Segment incoming) {

@@ -8,38 +8,26 @@ import org.australis.protocol.feed.MissingInput;
 
 /** A message from a producer to a consumer. */
 public sealed interface FeedMessage {
-    int REVISION_FLAG = 1;
-    int DIGEST_FLAG = 2;
-    int LINEAGE_FLAG = 4;
+
+    /** A segment. {@code originNanos} is on the producer's monotonic clock, or {@link OriginTimeline#NO_ORIGIN}. */
+    record Data(Segment segment, long originNanos) implements FeedMessage {}
 
     /**
-     * A segment.
-     *
-     * @param originNanos on the producer's monotonic clock, or {@link OriginTimeline#NO_ORIGIN}
-     * @param isRevision whether it supersedes what this producer sent for the span before
-     */
-    record Data(Segment segment, long originNanos, boolean isRevision) implements FeedMessage {}
-
-    /**
-     * The producer's condition. A live stable segment also announces its end as the stable frontier.
+     * The replica's condition, which it sends after a subscription and at each change. Live segments also advance the frontiers.
      *
      * @param stableFrontier the end of what can be fetched as stable
      * @param liveFrontier the end of the newest segment
-     * @param stalledOn the unreachable input if no input reaches the producer; otherwise empty
+     * @param stalledOn the unreachable input if no input reaches the replica; otherwise empty
+     * @param isBehind whether its output may be late because it has a backlog or lacks processing time
      * @param skippedSegments whether earlier live segments were not sent on this session
-     * @param absentWeight {@code MissingInputs.weighAbsentInput} of the newest segment, or {@link #NO_SEGMENT}
-     * @param isBusy whether output is late only because the producer, or one before it, lacks processing time
      */
-    record Progress(
+    record Status(
             long stableFrontier,
             long liveFrontier,
             List<MissingInput> stalledOn,
-            boolean skippedSegments,
-            int absentWeight,
-            boolean isBusy)
-            implements FeedMessage {
-        public static final int NO_SEGMENT = Integer.MAX_VALUE;
-    }
+            boolean isBehind,
+            boolean skippedSegments)
+            implements FeedMessage {}
 
     /** The stable rows of a span that was sent as tentative have this digest. It also announces the span's end as the stable frontier. */
     record Confirm(Span span, long digest) implements FeedMessage {}
@@ -75,14 +63,13 @@ public sealed interface FeedMessage {
     default void write(WireWriter writer, LabelCodec labels) {
         switch (this) {
             case Data message -> writeData(writer, message, labels);
-            case Progress message -> {
+            case Status message -> {
                 writer.writeByte(1);
                 writer.writeLong(message.stableFrontier());
                 writer.writeLong(message.liveFrontier());
-                writer.writeList(message.stalledOn(), MissingInputCodec::writeEntry);
+                writer.writeList(message.stalledOn(), LabelCodec::writeEntry);
+                writer.writeBoolean(message.isBehind());
                 writer.writeBoolean(message.skippedSegments());
-                writer.writeVarLong(message.absentWeight());
-                writer.writeBoolean(message.isBusy());
             }
             case Confirm message -> {
                 writer.writeByte(7);
@@ -122,12 +109,11 @@ public sealed interface FeedMessage {
         return switch (type) {
             case 0 -> readData(reader, labels);
             case 1 ->
-                new Progress(
+                new Status(
                         reader.readLong(),
                         reader.readLong(),
-                        reader.readList(MissingInputCodec::readEntry),
+                        reader.readList(LabelCodec::readEntry),
                         reader.readBoolean(),
-                        reader.readVarInt(),
                         reader.readBoolean());
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong(), reader.readBoolean());
@@ -144,27 +130,16 @@ public sealed interface FeedMessage {
         message.segment().write(writer, labels);
         writer.writeLong(message.originNanos());
         long digest = message.segment().getKnownDigest();
-        boolean hasLineage = !message.segment().getLineage().equals(Lineage.COMPLETE);
-        writer.writeByte((message.isRevision() ? REVISION_FLAG : 0)
-                | (digest != 0 ? DIGEST_FLAG : 0)
-                | (hasLineage ? LINEAGE_FLAG : 0));
+        writer.writeBoolean(digest != 0);
         if (digest != 0) {
             writer.writeLong(digest);
-        }
-        if (hasLineage) {
-            message.segment().getLineage().write(writer);
         }
     }
 
     private static Data readData(WireReader reader, LabelCodec labels) {
-        Segment segment = Segment.read(reader, labels);
-        long originNanos = reader.readLong();
-        int flags = reader.readByte();
-        segment.recordDigest((flags & DIGEST_FLAG) != 0 ? reader.readLong() : 0);
-        return new Data(
-                (flags & LINEAGE_FLAG) != 0 ? segment.withLineage(Lineage.read(reader)) : segment,
-                originNanos,
-                (flags & REVISION_FLAG) != 0);
+        Data data = new Data(Segment.read(reader, labels), reader.readLong());
+        data.segment().recordDigest(reader.readBoolean() ? reader.readLong() : 0);
+        return data;
     }
 
     private static Span readSpan(WireReader reader) {

@@ -1,6 +1,7 @@
 package org.australis.dataflow.feed;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
@@ -53,14 +54,16 @@ public record Label(List<MissingInput> missing, List<AbsentSpan> absentSpans, lo
                 return true;
             }
         }
-        return !other.listAbsentFragments().containsAll(listAbsentFragments());
+        return !missing.stream()
+                .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
+                .allMatch(other::namesInput);
     }
 
-    private List<String> listAbsentFragments() {
+    /** Fragments and unknown streams have no spans, so they are compared by name. */
+    private boolean namesInput(MissingInput input) {
         return missing.stream()
-                .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT
-                        && !entry.fragment().isEmpty())
-                .map(MissingInput::fragment)
-                .toList();
+                .anyMatch(entry -> MissingInputs.BY_SUBJECT.compare(entry, input) == 0
+                        && (entry.sites().equals(input.sites())
+                                || Set.copyOf(entry.sites()).containsAll(input.sites())));
     }
 }

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.feed.MissingInput;
 
 /**
  * Writes or reads the labels of one ordered sequence of messages. A label refers to the elements that it shares with the previous
@@ -18,6 +19,7 @@ public final class LabelCodec {
     private static final int MAX_STREAM_INDEX = 1 << 24;
 
     private static final Tag[] TAGS = Tag.values();
+    private static final MissingInput.Cause[] CAUSES = MissingInput.Cause.values();
 
     /** The ordinals are part of the wire format, and that of {@link #STABLE} of the stored one. */
     private enum Tag {
@@ -35,7 +37,7 @@ public final class LabelCodec {
             writer.writeEnum(Tag.REPEATED);
         } else {
             writer.writeEnum(Tag.CHANGED);
-            writeElements(writer, label.missing(), previous.missing(), MissingInputCodec::writeEntry);
+            writeElements(writer, label.missing(), previous.missing(), LabelCodec::writeEntry);
             writeElements(writer, label.absentSpans(), previous.absentSpans(), LabelCodec::writeSpan);
             writer.writeVarLong(label.membershipVersion());
             previous = label;
@@ -49,7 +51,7 @@ public final class LabelCodec {
         }
         if (tag == Tag.CHANGED) {
             previous = new Label(
-                    readElements(reader, previous.missing(), MissingInputCodec::readEntry),
+                    readElements(reader, previous.missing(), LabelCodec::readEntry),
                     readElements(reader, previous.absentSpans(), LabelCodec::readSpan),
                     reader.readVarLong());
         }
@@ -57,6 +59,25 @@ public final class LabelCodec {
             throw reader.createError("a tentative label names no missing input");
         }
         return previous;
+    }
+
+    static void writeEntry(WireWriter writer, MissingInput entry) {
+        writer.writeEnum(entry.cause());
+        writer.writeString(entry.table());
+        writer.writeString(entry.region());
+        writer.writeList(entry.sites(), WireWriter::writeString);
+        writer.writeString(entry.fragment());
+        writer.writeLong(entry.since());
+    }
+
+    static MissingInput readEntry(WireReader reader) {
+        return new MissingInput(
+                reader.readEnum(CAUSES),
+                reader.readString(),
+                reader.readString(),
+                List.copyOf(reader.readList(WireReader::readString)),
+                reader.readString(),
+                reader.readLong());
     }
 
     /** Writes each run of elements that {@code known} has as its length and start, and any other element after a length of 0. */

@@ -41,24 +41,12 @@ public final class Overlay {
     private long unspilledBytes;
     private long spilledBytes;
     private long nextFileNumber;
-    private long evictableEnd = Timestamps.BEGINNING;
-    private long evictedEnd = Timestamps.BEGINNING;
-    private boolean isEvicting;
 
     public Overlay(Storage storage, String directory, int blockBytes) {
         this.blockBytes = blockBytes;
         this.storage = storage;
         this.directory = directory;
         storage.delete(directory);
-    }
-
-    /** While the storage is congested, segments that end by {@code time} are removed instead of spilled. */
-    public void allowEvictionBefore(long time) {
-        evictableEnd = Math.max(evictableEnd, time);
-    }
-
-    long getEvictedEnd() {
-        return evictedEnd;
     }
 
     long getSpilledBytes() {
@@ -118,12 +106,7 @@ public final class Overlay {
             unspilledBytes += segment.estimateBytes();
             int residentBytes = segment.isLarge() ? 0 : segment.estimateBytes();
             while (unspilledBytes - residentBytes > blockBytes) {
-                if (unspilled.getFirst().to() <= evictableEnd && storage.isCongested()) {
-                    evictOldest();
-                } else {
-                    isEvicting = false;
-                    spillOldest();
-                }
+                spillOldest();
             }
         }
     }
@@ -131,7 +114,7 @@ public final class Overlay {
     /** Makes the segments of a span without gaps stable. Their rows stay where they are. */
     void markStable(long from, long to) {
         List<Segment> parts = findOverlapping(from, to).stream()
-                .map(segment -> segment.slice(from, to).withMissing(List.of()).withLineage(Lineage.COMPLETE))
+                .map(segment -> segment.slice(from, to).withMissing(List.of()))
                 .toList();
         remove(from, to);
         parts.forEach(part -> segmentsByStart.put(part.from(), part));
@@ -168,26 +151,15 @@ public final class Overlay {
         stableCoverage.remove(from, to);
     }
 
-    /** Consecutive evictions leave one gap, so the segments without rows between them are removed too. */
-    private void evictOldest() {
-        Segment oldest = unspilled.removeFirst();
-        unspilledBytes -= oldest.estimateBytes();
-        remove(isEvicting ? Math.min(evictedEnd, oldest.from()) : oldest.from(), oldest.to());
-        evictedEnd = Math.max(evictedEnd, oldest.to());
-        isEvicting = true;
-    }
-
     private void spillOldest() {
         List<Segment> run = findMergeableRun(unspilled.getFirst());
         Segment segment = run.size() == 1
                 ? run.getFirst()
                 : Segment.create(
-                                run.getFirst().from(),
-                                run.getLast().to(),
-                                Batch.concatenate(
-                                        run.stream().map(Segment::decodeRows).toList()),
-                                run.getFirst().getLabel())
-                        .withLineage(run.getFirst().getLineage());
+                        run.getFirst().from(),
+                        run.getLast().to(),
+                        Batch.concatenate(run.stream().map(Segment::decodeRows).toList()),
+                        run.getFirst().getLabel());
         if (run.size() > 1 && run.stream().allMatch(part -> part.getRowCount() == 0 || part.getKnownDigest() != 0)) {
             segment.recordDigest(run.stream().mapToLong(Segment::getKnownDigest).sum());
         }
@@ -210,7 +182,6 @@ public final class Overlay {
             byteCount += next.estimateBytes();
             if (byteCount > blockBytes * 3L / 4
                     || next.payload().isSpilled()
-                    || !next.getLineage().equals(oldest.getLineage())
                     || !next.payload().isWithin(next.from(), next.to())
                     || !next.getLabel()
                             .equals(

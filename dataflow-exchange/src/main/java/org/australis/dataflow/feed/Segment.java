@@ -18,10 +18,8 @@ public final class Segment {
     private final long to;
     private final Label label;
     private final Payload payload;
-    private final Lineage lineage;
 
-    private Segment(long from, long to, Label label, Payload payload, Lineage lineage) {
-        this.lineage = lineage;
+    private Segment(long from, long to, Label label, Payload payload) {
         this.from = from;
         this.to = to;
         this.label = label;
@@ -33,7 +31,7 @@ public final class Segment {
     }
 
     public static Segment create(long from, long to, Batch rows, Label label) {
-        Segment segment = new Segment(from, to, label, Payload.encode(rows), Lineage.COMPLETE);
+        Segment segment = new Segment(from, to, label, Payload.encode(rows));
         if (!segment.isValid()) {
             throw new IllegalArgumentException(
                     "the span " + new Span(from, to) + " is empty or does not contain its rows");
@@ -47,8 +45,7 @@ public final class Segment {
     }
 
     public static Segment read(WireReader reader, LabelCodec labels) {
-        Segment segment = new Segment(
-                reader.readLong(), reader.readLong(), labels.read(reader), Payload.read(reader), Lineage.COMPLETE);
+        Segment segment = new Segment(reader.readLong(), reader.readLong(), labels.read(reader), Payload.read(reader));
         if (!segment.isValid()) {
             throw reader.createError("the span of " + segment + " is empty or does not contain its rows");
         }
@@ -82,17 +79,13 @@ public final class Segment {
         return label;
     }
 
-    /** It is {@link Lineage#COMPLETE} also if no consumer needs it. {@link #write} omits it. */
-    public Lineage getLineage() {
-        return lineage;
-    }
-
-    public Segment withLineage(Lineage newLineage) {
-        return lineage.equals(newLineage) ? this : new Segment(from, to, label, payload, newLineage);
-    }
-
     public boolean isStable() {
         return label.isStable();
+    }
+
+    /** Returns whether this segment may lack input that {@code other} has, within this one's span. */
+    public boolean lacksInputOf(Segment other) {
+        return label.lacksInputOf(other.label, from, to);
     }
 
     /** Returns the number of rows. For a slice, it is an upper bound. */
@@ -143,33 +136,29 @@ public final class Segment {
         }
         long sliceFrom = Math.max(from, spanFrom);
         long sliceTo = Math.min(to, spanTo);
-        return new Segment(
-                sliceFrom, sliceTo, label, payload.overlaps(sliceFrom, sliceTo) ? payload : Payload.EMPTY, lineage);
+        return new Segment(sliceFrom, sliceTo, label, payload.overlaps(sliceFrom, sliceTo) ? payload : Payload.EMPTY);
     }
 
     /** Returns this segment extended by the next one if that adds no row and no information; otherwise null. */
     @Nullable
     Segment tryExtend(Segment next) {
-        boolean extendable = to == next.from
-                && next.getRowCount() == 0
-                && payload.isWithin(from, to)
-                && label.equals(next.label)
-                && lineage.equals(next.lineage);
-        return extendable ? new Segment(from, next.to, label, payload, lineage) : null;
+        boolean extendable =
+                to == next.from && next.getRowCount() == 0 && payload.isWithin(from, to) && label.equals(next.label);
+        return extendable ? new Segment(from, next.to, label, payload) : null;
     }
 
     public Segment withMissing(List<MissingInput> newMissing) {
-        return new Segment(from, to, Label.of(newMissing), payload, lineage);
+        return new Segment(from, to, Label.of(newMissing), payload);
     }
 
     /** Returns an equal segment that shares the label of {@code other}, if the labels are equal. */
     Segment shareLabel(Segment other) {
-        return label.equals(other.label) ? new Segment(from, to, other.label, payload, lineage) : this;
+        return label.equals(other.label) ? new Segment(from, to, other.label, payload) : this;
     }
 
     /** Returns an equal segment that does not depend on a spill file. */
     public Segment loadIntoMemory() {
-        return new Segment(from, to, label, payload.loadIntoMemory(), lineage);
+        return new Segment(from, to, label, payload.loadIntoMemory());
     }
 
     Payload payload() {

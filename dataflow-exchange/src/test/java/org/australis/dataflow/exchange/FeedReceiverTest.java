@@ -3,21 +3,17 @@ package org.australis.dataflow.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.australis.core.batch.BatchBuilder;
-import org.australis.core.schema.DataType;
-import org.australis.core.schema.Field;
-import org.australis.core.schema.Schema;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
-import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.FeedRequest;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.testkit.SimulatedWorld;
 import org.australis.transport.Endpoint;
@@ -25,163 +21,128 @@ import org.australis.transport.session.Service;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
 import org.australis.transport.session.TestNetwork;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** A consumer on node c, and replicas on nodes a and b that publish what the test tells them to. */
+/** Any replica may be the only one that holds some stable output. */
 class FeedReceiverTest {
-    private static final Schema SCHEMA = Schema.of(new Field("value", DataType.BIGINT));
+    private static final long STABLE_FRONTIER = 10;
 
     private final TestNetwork network = new TestNetwork();
     private final SimulatedWorld world = network.world;
-    /** The replicas that are asked for segments. */
-    private final Set<LiveBroadcaster> activeReplicas = new HashSet<>();
-
-    private final LiveBroadcaster second = serveFeed(network.startNode("b"));
+    private final TestReplica first = new TestReplica("a");
+    private final TestReplica second = new TestReplica("b");
+    private final TestReplica third = new TestReplica("d");
     private final Endpoint consumer = network.startNode("c");
     private final Feed feed = new Feed(consumer.storage(), "feed", 0);
-    private LiveBroadcaster first = serveFeed(network.startNode("a"));
+    private final FeedReceiver receiver =
+            new FeedReceiver(consumer, new FeedId(1, 0, 0, 0), feed, new FeedReceiver.Listener() {
+                @Override
+                public void onSegment(Segment segment, List<Span> changedSpans, long originNanos) {}
 
-    @Test
-    void rejectedVersionReplacesThatOfAReplicaWhichGoesSilent() {
-        publishIncomparableVersions();
-        world.getNetwork().isolate("a");
-        world.runFor(SECOND);
-        assertThat(readValue()).isEqualTo(2);
-    }
+                @Override
+                public void onConfirmation() {}
 
-    @Test
-    void rejectedVersionOfASilentReplicaIsDiscarded() {
-        publishIncomparableVersions();
-        world.getNetwork().isolate("b");
-        world.runFor(SECOND);
-        assertThat(readValue()).isEqualTo(1);
-    }
-
-    @Test
-    void secondReplicaStaysActiveUntilARestartedReplicaDelivers() {
-        startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
-        assertThat(activeReplicas).containsExactly(first);
-        world.getProcess("a").crash();
-        activeReplicas.remove(first);
-        world.runFor(SECOND);
-        first = serveFeed(network.restartNode("a"));
-        world.runFor(5 * SECOND);
-        assertThat(activeReplicas).containsExactlyInAnyOrder(first, second);
-        publishVersion(first, 1, List.of("1"));
-        assertThat(readValue()).isEqualTo(1);
-        world.runFor(2 * SECOND);
-        assertThat(activeReplicas).containsExactly(first);
-    }
-
-    @Test
-    void busyReplicaIsWaitedForAndStartsNoOther() {
-        FeedReceiver receiver = startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
-        first.setBusy(true);
-        world.runFor(SECOND);
-        publishVersion(first, 1, List.of("1"));
-
-        assertThat(receiver.isProducerBusy()).isTrue();
-        assertThat(second.hasSubscribers()).isFalse();
-    }
-
-    @Test
-    void comparisonEndsIfTheOtherReplicaLacksAsMuch() {
-        startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
-        publishVersion(second, 2, List.of("1"));
-        publishVersion(first, 1, List.of("1"));
-        assertThat(second.hasSubscribers()).isTrue();
-
-        world.runFor(2 * SECOND);
-
-        assertThat(second.hasSubscribers()).isFalse();
-        assertThat(readValue()).isEqualTo(1);
-    }
-
-    @Test
-    void busyReplicaIsNotWaitedForOnceItIsUnreachable() {
-        FeedReceiver receiver = startReceiver(FeedReceiver.Mode.ALL_REPLICAS);
-        first.setBusy(true);
-        world.runFor(SECOND);
-        assertThat(receiver.isProducerBusy()).isTrue();
-
-        world.getNetwork().isolate("a");
-        world.runFor(SECOND);
-
-        assertThat(receiver.isProducerBusy()).isFalse();
-    }
-
-    @Test
-    void switchesToAStandbyThatLacksLessInput() {
-        startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
-        publishVersion(second, 2, List.of("1"));
-        publishVersion(first, 1, List.of("1", "2"));
-
-        assertThat(activeReplicas).containsExactly(second);
-        assertThat(readValue()).isEqualTo(2);
-    }
-
-    private void publishIncomparableVersions() {
-        startReceiver(FeedReceiver.Mode.ALL_REPLICAS);
-        publishVersion(first, 1, List.of("1"));
-        publishVersion(second, 2, List.of("2", "3"));
-        assertThat(readValue()).isEqualTo(1);
-    }
-
-    private void publishVersion(LiveBroadcaster replica, long value, List<String> absentSites) {
-        BatchBuilder rows = new BatchBuilder(SCHEMA, 1);
-        rows.getColumn(0).appendLong(value);
-        rows.endRow(5);
-        MissingInput missing = new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", absentSites, "", 0);
-        replica.publish(Segment.create(0, 10, rows.build(), List.of(missing)), OriginTimeline.NO_ORIGIN, false);
-        world.runFor(SECOND / 2);
-    }
-
-    private long readValue() {
-        assertThat(network.failures).isEmpty();
-        return feed.read(0, 10).getFirst().decodeRows().getLongs(0)[0];
-    }
-
-    private FeedReceiver startReceiver(FeedReceiver.Mode mode) {
-        FeedReceiver receiver =
-                new FeedReceiver(consumer, new FeedId.Stage(1, 0, 0, 0), feed, mode, new FeedReceiver.Listener() {
-                    @Override
-                    public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {}
-
-                    @Override
-                    public void onConfirmation() {}
-
-                    @Override
-                    public void onStorageFailure(RuntimeException error) {
-                        world.fail(error);
-                    }
-                });
-        receiver.setReplicas(List.of("a", "b"));
-        consumer.scheduler().scheduleRepeatedly(SECOND / 20, receiver::poll);
-        world.runFor(SECOND);
-        return receiver;
-    }
-
-    private LiveBroadcaster serveFeed(Endpoint endpoint) {
-        LiveBroadcaster broadcaster = new LiveBroadcaster(endpoint, 0);
-        endpoint.messenger().listen(Service.FEED, _ -> new SessionHandler() {
-            @Override
-            public void onMessage(Session session, WireReader message) {
-                if (FeedRequest.read(message) instanceof FeedRequest.Subscribe request) {
-                    broadcaster.addSubscriber(session, request.from());
-                    if (request.from() == Timestamps.END) {
-                        activeReplicas.remove(broadcaster);
-                    } else {
-                        activeReplicas.add(broadcaster);
-                    }
+                @Override
+                public void onStorageFailure(RuntimeException error) {
+                    world.fail(error);
                 }
-            }
+            });
 
-            @Override
-            public void onClose(Session session) {
-                broadcaster.removeSubscriber(session);
-                activeReplicas.remove(broadcaster);
+    /** Answers each fetch with {@code refusal}, or with an empty stable segment if that is null. */
+    private final class TestReplica implements SessionHandler {
+        final LiveBroadcaster broadcaster;
+        FeedMessage.@Nullable Trimmed refusal;
+
+        TestReplica(String nodeName) {
+            Endpoint endpoint = network.startNode(nodeName);
+            broadcaster = new LiveBroadcaster(endpoint, 0);
+            endpoint.messenger().listen(Service.FEED, _ -> this);
+        }
+
+        @Override
+        public void onMessage(Session session, WireReader message) {
+            FeedRequest request = FeedRequest.read(message);
+            if (request instanceof FeedRequest.Subscribe subscription) {
+                broadcaster.addSubscriber(session, subscription.from());
+            } else if (refusal != null) {
+                session.send(refusal::write);
+            } else if (request instanceof FeedRequest.Fetch fetch) {
+                Segment segment = Segment.create(fetch.from(), fetch.to(), Batch.EMPTY, List.of());
+                session.send(new FeedMessage.Data(segment, OriginTimeline.NO_ORIGIN)::write);
+                session.send(new FeedMessage.FetchDone()::write);
             }
-        });
-        return broadcaster;
+        }
+
+        @Override
+        public void onClose(Session session) {
+            broadcaster.removeSubscriber(session);
+        }
+    }
+
+    @Test
+    void replicaThatHasRefusedIsAskedAgainAndDeliversItsCopiedHistory() {
+        refuseFetchesWhileTheThirdCopiesHistory();
+
+        third.refusal = null;
+        world.runFor(5 * SECOND);
+
+        assertThat(feed.getStableFrontier()).isEqualTo(STABLE_FRONTIER);
+    }
+
+    @Test
+    void refusalOfAReplicaBecomesFinal() {
+        refuseFetchesWhileTheThirdCopiesHistory();
+
+        third.refusal = new FeedMessage.Trimmed(STABLE_FRONTIER, true);
+        world.runFor(5 * SECOND);
+
+        assertThat(receiver.isTrimmedEverywhere()).isTrue();
+    }
+
+    @Test
+    void failureIsReportedAfterTheStableOutputOfTheReplicaThatFailedLast() {
+        startReceiver();
+
+        second.broadcaster.announceStableFrontier(STABLE_FRONTIER);
+        List.of(first, second, third)
+                .forEach(replica -> replica.broadcaster.announceFailure(StopReason.createFailure("overflow")));
+        world.runFor(5 * SECOND);
+
+        assertThat(feed.getStableFrontier()).isEqualTo(STABLE_FRONTIER);
+        assertThat(receiver.findFailure()).isEqualTo(StopReason.createFailure("overflow"));
+    }
+
+    @Test
+    void stalledReplicaDeliversItsStableOutputWhileTheFirstIsUnreachable() {
+        MissingInput absence = new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("1"), "", 0);
+        for (TestReplica replica : List.of(second, third)) {
+            replica.broadcaster.setStalledOn(List.of(absence));
+        }
+        startReceiver();
+        world.getNetwork().isolate("a");
+        world.runFor(5 * SECOND);
+
+        second.broadcaster.announceStableFrontier(STABLE_FRONTIER);
+        world.runFor(5 * SECOND);
+
+        assertThat(feed.getStableFrontier()).isEqualTo(STABLE_FRONTIER);
+    }
+
+    private void refuseFetchesWhileTheThirdCopiesHistory() {
+        for (TestReplica replica : List.of(first, second, third)) {
+            replica.broadcaster.announceStableFrontier(STABLE_FRONTIER);
+            replica.refusal = new FeedMessage.Trimmed(STABLE_FRONTIER, !replica.equals(third));
+        }
+        startReceiver();
+        world.runFor(5 * SECOND);
+        assertThat(receiver.findRetainedFrom()).isEqualTo(STABLE_FRONTIER);
+        assertThat(receiver.isTrimmedEverywhere()).isFalse();
+    }
+
+    private void startReceiver() {
+        receiver.setReplicas(List.of("a", "b", "d"));
+        consumer.scheduler().scheduleRepeatedly(consumer.timeouts().retryIntervalNanos(), receiver::poll);
+        world.runFor(SECOND);
     }
 }

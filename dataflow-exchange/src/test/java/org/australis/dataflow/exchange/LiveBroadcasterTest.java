@@ -36,30 +36,28 @@ class LiveBroadcasterTest {
 
         // The connection has credit for half of the segments.
         for (long time = 100; time < 300; time++) {
-            broadcaster.publish(Segment.create(time, time + 1, Batch.EMPTY, missing), OriginTimeline.NO_ORIGIN, false);
+            broadcaster.pushSegment(Segment.create(time, time + 1, Batch.EMPTY, missing), OriginTimeline.NO_ORIGIN);
             allowedMessageCount += (int) (time % 2);
             broadcaster.onWritable(session);
             network.world.runFor(Timestamps.SECOND / 10);
         }
 
         assertThat(sentMessages)
-                .anyMatch(message ->
-                        message instanceof FeedMessage.Progress progress && progress.stableFrontier() == 100);
+                .anyMatch(message -> message instanceof FeedMessage.Status status && status.stableFrontier() == 100);
     }
 
     @Test
-    void liveSegmentOvertakesTheRevisionsOfOldOutput() {
+    void liveSegmentOvertakesLaterVersionsOfEarlierSpans() {
         TestNetwork network = new TestNetwork();
         LiveBroadcaster broadcaster = new LiveBroadcaster(network.startNode("a"), 0);
         List<MissingInput> missing =
                 List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("1"), "", 0));
-        broadcaster.publish(Segment.create(0, 100, Batch.EMPTY, missing), 0, false);
-        network.world.runFor(10 * Timestamps.SECOND);
+        broadcaster.pushSegment(Segment.create(0, 100, Batch.EMPTY, missing), 0);
         Session session = createSession();
         broadcaster.addSubscriber(session, 0);
-        broadcaster.publish(Segment.create(0, 1, Batch.EMPTY, missing), 0, true);
-        broadcaster.publish(Segment.create(1, 2, Batch.EMPTY, missing), 0, true);
-        broadcaster.publish(Segment.create(100, 101, Batch.EMPTY, missing), 0, false);
+        broadcaster.pushSegment(Segment.create(0, 1, Batch.EMPTY, missing), 0);
+        broadcaster.pushSegment(Segment.create(1, 2, Batch.EMPTY, missing), 0);
+        broadcaster.pushSegment(Segment.create(100, 101, Batch.EMPTY, missing), 0);
 
         allowedMessageCount = 4;
         broadcaster.onWritable(session);

@@ -89,7 +89,7 @@ class DamagedFeedTest {
         Feed feed = openFeed(0);
         appendBlocks(feed, 2);
         process.getDisk().failNextSync(_ -> true);
-        feed.accept(createSegment(2), false);
+        feed.accept(createSegment(2));
         assertThat(world.tryRunUntil(feed.sync()::isDone, SECOND)).isFalse();
 
         Feed recovered = openFeed(0);
@@ -107,7 +107,7 @@ class DamagedFeedTest {
 
     private void appendBlocks(Feed feed, int blockCount) {
         for (int index = 0; index < blockCount; index++) {
-            feed.accept(createSegment(index), false);
+            feed.accept(createSegment(index));
             world.await(feed.sync(), SECOND);
         }
     }

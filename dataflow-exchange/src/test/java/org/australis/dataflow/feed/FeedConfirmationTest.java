@@ -38,7 +38,7 @@ class FeedConfirmationTest {
     @Test
     void stableSegmentInsideTheSpanIsStoredOnce() {
         acceptSegment(0, 4, UNCOMMITTED, 1);
-        feed.accept(Segment.create(4, 9, createRows(5, 8), List.of()), false);
+        feed.accept(Segment.create(4, 9, createRows(5, 8), List.of()));
         assertThat(confirm(0, 6, 1, 5)).isTrue();
         assertThat(readStableTimes()).containsExactly(1, 5, 8);
     }
@@ -48,7 +48,7 @@ class FeedConfirmationTest {
         List<Long> deferredFrontiers = new ArrayList<>();
         feed.setDeferralListener(() -> deferredFrontiers.add(feed.getStableFrontier()));
         for (long time = 40; time >= 0; time--) {
-            feed.accept(Segment.create(time, time + 1, createRows(time), List.of()), false);
+            feed.accept(Segment.create(time, time + 1, createRows(time), List.of()));
         }
         feed.extendStablePrefix();
         feed.extendStablePrefix();
@@ -72,12 +72,12 @@ class FeedConfirmationTest {
     void stableSegmentIsAChangeOnlyIfItsRowsDiffer() {
         acceptSegment(0, 4, UNCOMMITTED, 1);
         acceptSegment(4, 9, UNCOMMITTED, 5);
-        assertThat(feed.accept(Segment.create(0, 9, createRows(1, 6), List.of()), false))
+        assertThat(feed.accept(Segment.create(0, 9, createRows(1, 6), List.of())))
                 .containsExactly(new Span(4, 9));
     }
 
     private void acceptSegment(long from, long to, MissingInput missing, long... times) {
-        feed.accept(Segment.create(from, to, createRows(times), List.of(missing)), false);
+        feed.accept(Segment.create(from, to, createRows(times), List.of(missing)));
     }
 
     private boolean confirm(long from, long to, long... times) {

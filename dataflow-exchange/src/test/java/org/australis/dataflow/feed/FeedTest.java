@@ -2,7 +2,7 @@ package org.australis.dataflow.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,14 +30,17 @@ class FeedTest {
     private final SimulatedProcess process = world.addProcess("node", "r01");
     private final Storage storage = process.start().storage();
 
-    private static List<MissingInput> describeAbsentSites(int siteCount) {
-        return List.of(new MissingInput(
-                MissingInput.Cause.ABSENT,
-                "t",
-                "r01",
-                IntStream.range(0, siteCount).mapToObj(String::valueOf).toList(),
-                "",
-                0));
+    private static Label describeAbsentSites(int siteCount) {
+        return new Label(
+                List.of(new MissingInput(
+                        MissingInput.Cause.ABSENT,
+                        "t",
+                        "r01",
+                        IntStream.range(0, siteCount).mapToObj(String::valueOf).toList(),
+                        "",
+                        0)),
+                List.of(new AbsentSpan(0, IntList.of(0, siteCount), 0, Timestamps.END, 0)),
+                0);
     }
 
     /** Has 100 rows per timestamp whose values identify the number of absent sites; none is absent from a stable one. */
@@ -50,7 +53,7 @@ class FeedTest {
             builder.endRow(row / 100);
         }
         return Segment.create(
-                from, to, builder.build(), absentSiteCount == 0 ? List.of() : describeAbsentSites(absentSiteCount));
+                from, to, builder.build(), absentSiteCount == 0 ? Label.STABLE : describeAbsentSites(absentSiteCount));
     }
 
     @Test
@@ -63,7 +66,7 @@ class FeedTest {
             long to = from + (isLarge ? 6000 : 3);
             Segment segment = createSegment(from, to, 0);
             assertThat(segment.isLarge()).isEqualTo(isLarge);
-            feed.accept(segment, false);
+            feed.accept(segment);
             long start = feed.getRetainedFrom();
             if (random.nextInt(4) == 0) {
                 world.runUntil(feed.sync()::isDone, Timestamps.SECOND);
@@ -92,8 +95,7 @@ class FeedTest {
             int to = from + 1 + random.nextInt(20);
             int absentSiteCount = random.nextInt(4);
             SpanSet changed = new SpanSet();
-            feed.accept(createSegment(from, to, absentSiteCount), random.nextBoolean())
-                    .forEach(span -> changed.add(span.from(), span.to()));
+            feed.accept(createSegment(from, to, absentSiteCount)).forEach(span -> changed.add(span.from(), span.to()));
             for (int time = from; time < to; time++) {
                 assertThat(changed.contains(time, time + 1)).isEqualTo(absentSiteCount < expected[time]);
                 expected[time] = Math.min(expected[time], absentSiteCount);
@@ -112,7 +114,7 @@ class FeedTest {
                             .findFirst()
                             .orElse(expected.length));
         }
-        feed.accept(createSegment(0, 1000, 0), false);
+        feed.accept(createSegment(0, 1000, 0));
         assertThat(Batch.concatenate(feed.read(0, 1000).stream()
                                 .map(Segment::decodeRows)
                                 .toList())
@@ -122,49 +124,35 @@ class FeedTest {
     }
 
     @Test
-    void onlyARevisionWithOtherRowsReplacesAnEquallyCompleteSegment() {
+    void onlyAStrictSupersetOfTheInputReplacesASegment() {
         Feed feed = new Feed(storage, "feed", 0);
-        feed.accept(createSegment(0, 2, 1), false);
-        Segment other = Segment.create(0, 2, Batch.EMPTY, describeAbsentSites(1));
-        assertThat(feed.accept(createSegment(0, 2, 1), true)).isEmpty();
-        assertThat(feed.accept(other, false)).isEmpty();
-        assertThat(feed.accept(other, true)).containsExactly(new Span(0, 2));
-    }
+        feed.accept(createSegment(0, 2, 2));
 
-    @Test
-    void absenceChangesAtGapsAndWhereOtherInputIsAbsent() {
-        Feed feed = new Feed(storage, "feed", 0);
-        feed.accept(createSegment(0, 10, 0), false);
-        feed.accept(createSegment(10, 20, 1), false);
-        feed.accept(createSegment(20, 30, 1), false);
-        feed.accept(createSegment(30, 40, 2), false);
-        feed.accept(createSegment(50, 60, 2), false);
-        List<Long> changes = new ArrayList<>();
-        for (long time = 5; time < 100; time = changes.getLast()) {
-            changes.add(feed.findAbsenceChange(time, 100));
-        }
-        assertThat(changes).containsExactly(10L, 30L, 40L, 50L, 60L, 100L);
-        assertThat(feed.findAbsenceChange(12, 25)).isEqualTo(25);
+        assertThat(feed.accept(Segment.create(0, 2, Batch.EMPTY, describeAbsentSites(2))))
+                .isEmpty();
+        assertThat(feed.accept(createSegment(0, 2, 3))).isEmpty();
+        assertThat(feed.accept(createSegment(0, 2, 1))).containsExactly(new Span(0, 2));
     }
 
     @Test
     void quotaEvictsTheMiddleOfASpoolAndAFetchRestoresIt() {
         Feed feed = new Feed(storage, "feed", 0);
         for (int time = 0; time < 10_000; time += 10) {
-            feed.accept(createSegment(time, time + 10, 0), false);
-            feed.applyQuota(1 << 20, time - 500);
+            feed.accept(createSegment(time, time + 10, 0));
+            feed.applyQuota(1 << 20);
         }
         assertThat(process.getDisk().listFiles().stream()
                         .mapToLong(path -> storage.open(path).size())
                         .sum())
                 .isBetween(1L << 20, 2L << 20);
         assertThat(feed.hasSpaceForBacklog()).isFalse();
-        assertThat(feed.findGaps(0, 10_000)).containsExactly(new Span(feed.getStableFrontier(), feed.getEvictedEnd()));
+        assertThat(feed.findGaps(0, 10_000)).containsExactly(new Span(feed.getStableFrontier(), 10_000));
 
         long rowCount = 0;
         for (long cursor = 0; cursor < 10_000; cursor += 10) {
-            if (feed.hasSpaceForBacklog() && feed.getStableFrontier() < feed.getEvictedEnd()) {
-                feed.accept(createSegment(feed.getStableFrontier(), feed.getStableFrontier() + 100, 0), true);
+            if (feed.hasSpaceForBacklog() && feed.getStableFrontier() < 10_000) {
+                feed.accept(
+                        createSegment(feed.getStableFrontier(), Math.min(10_000, feed.getStableFrontier() + 100), 0));
             }
             rowCount += feed.read(cursor, cursor + 10).stream()
                     .mapToInt(segment -> segment.decodeRows().rowCount())
@@ -179,7 +167,7 @@ class FeedTest {
     void smallTentativeSegmentsAreMergedAsTheySpill() {
         Feed feed = new Feed(storage, "feed", 0);
         for (int time = 0; time < 12_000; time++) {
-            feed.accept(createSegment(time, time + 1, time < 5000 ? 1 : 2), false);
+            feed.accept(createSegment(time, time + 1, time < 5000 ? 1 : 2));
         }
         List<Segment> segments = feed.read(0, 12_000);
         assertThat(segments).hasSizeLessThan(400);
@@ -187,15 +175,17 @@ class FeedTest {
                         .mapToInt(segment -> segment.decodeRows().rowCount())
                         .sum())
                 .isEqualTo(1_200_000);
-        assertThat(feed.findAbsenceChange(0, 12_000)).isEqualTo(5000);
+        assertThat(segments)
+                .allMatch(segment -> segment.getLabel().equals(describeAbsentSites(segment.to() <= 5000 ? 1 : 2)))
+                .anyMatch(segment -> segment.from() == 5000);
     }
 
     @Test
     void skippingKeepsTheFilesThatAnEarlierCheckpointNeeds() {
         Feed feed = new Feed(storage, "feed", 0);
-        feed.accept(createSegment(0, 10, 0), false);
+        feed.accept(createSegment(0, 10, 0));
         feed.skipTo(50);
-        feed.accept(createSegment(50, 60, 0), false);
+        feed.accept(createSegment(50, 60, 0));
         world.await(feed.sync(), Timestamps.SECOND);
         feed.trim(0);
         assertThat(feed.getStableFrontier()).isEqualTo(60);
@@ -208,36 +198,20 @@ class FeedTest {
     void acceptedSegmentStaysReadableAfterItsSpillFileIsDeleted() {
         Feed feed = new Feed(storage, "feed", 0);
         Segment first = createSegment(0, 100, 1);
-        feed.accept(first, false);
-        feed.accept(createSegment(100, 500, 1), false);
-        feed.accept(createSegment(0, 500, 0), false);
+        feed.accept(first);
+        feed.accept(createSegment(100, 500, 1));
+        feed.accept(createSegment(0, 500, 0));
         assertThat(first.decodeRows().rowCount()).isEqualTo(10_000);
-    }
-
-    @Test
-    void viewThatTheFeedHasFollowedWinsATieInEitherOrder() {
-        List<MissingInput> otherView =
-                List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r02", List.of("5"), "", 0));
-        Feed feed = new Feed(storage, "feed", 0);
-        feed.accept(createSegment(0, 10, 1), false);
-        feed.accept(Segment.create(10, 20, Batch.EMPTY, otherView), false);
-        assertThat(feed.accept(createSegment(10, 20, 1), false)).containsExactly(new Span(10, 20));
-        assertThat(feed.accept(Segment.create(10, 20, Batch.EMPTY, otherView), true))
-                .isEmpty();
-
-        feed.replaceSpansLackingInputOf(Segment.create(10, 20, Batch.EMPTY, otherView));
-        feed.accept(Segment.create(20, 30, Batch.EMPTY, otherView), false);
-        assertThat(feed.accept(createSegment(20, 30, 1), false)).containsExactly(new Span(20, 30));
     }
 
     @Test
     void syncedSegmentsSurvivePowerLossAndTrimmingFreesFiles() {
         Feed feed = new Feed(storage, "feed", 0);
         for (int time = 0; time < 30_000; time += 100) {
-            feed.accept(createSegment(time, time + 100, 0), false);
+            feed.accept(createSegment(time, time + 100, 0));
         }
         world.await(feed.sync(), Timestamps.SECOND);
-        feed.accept(createSegment(30_000, 30_100, 0), false);
+        feed.accept(createSegment(30_000, 30_100, 0));
         process.powerOff();
         Feed recovered = new Feed(process.start().storage(), "feed", 50);
         assertThat(recovered.getStableFrontier()).isEqualTo(30_000);

@@ -1,7 +1,6 @@
 package org.australis.dataflow.deployment;
 
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +12,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.DrainEntry;
-import org.australis.catalog.metadata.PartitionEntry;
-import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
@@ -22,11 +19,9 @@ import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TableEntry;
-import org.australis.catalog.placement.ScanMembers;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
-import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
@@ -37,7 +32,6 @@ import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.ScanSelections;
 import org.australis.engine.StreamMatcher;
-import org.australis.engine.plan.LineageRole;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -236,32 +230,17 @@ public final class DeployedQuery {
         return -1;
     }
 
-    /** Returns the scan or stage that produces a feed, or throws INVALID if the plan has no such feed. */
-    public QueryPlan.StageInput getProducer(FeedId feed) {
-        QueryPlan.StageInput step = switch (feed) {
-            case FeedId.Stage producer -> new QueryPlan.StageInput(false, producer.stage());
-            case FeedId.Scan producer -> new QueryPlan.StageInput(true, producer.scan());
-        };
-        int stepCount = step.scan() ? entry.scans().size() : entry.stages().size();
-        if (step.index() >= stepCount || feed.consumerPartition() >= countFeeds(step)) {
+    /** Throws INVALID if the plan has no such feed. */
+    public void checkFeed(FeedId feed) {
+        if (feed.stage() >= entry.stages().size()
+                || feed.consumerPartition() >= countOutputs(new QueryPlan.StageInput(false, feed.stage()))) {
             throw AustralisException.invalid("query " + entry.name() + " has no feed " + feed);
         }
-        return step;
     }
 
     public int countOutputs(QueryPlan.StageInput step) {
         int consumerStage = findConsumerStage(step);
         return consumerStage < 0 ? 1 : getStage(consumerStage).partitionCount();
-    }
-
-    /** Counts the outputs and, for a scan that another stage than its consumer waits for, the progress feed. */
-    public int countFeeds(QueryPlan.StageInput step) {
-        boolean hasProgressFeed = step.scan()
-                && entry.plan().stages().stream()
-                                .filter(stage -> stage.inputs().stream().anyMatch(QueryPlan.StageInput::scan))
-                                .count()
-                        > 1;
-        return countOutputs(step) + (hasProgressFeed ? 1 : 0);
     }
 
     /** Returns the streams of the running query. They change only with the membership version of a table. */
@@ -308,39 +287,6 @@ public final class DeployedQuery {
         return matchers.computeIfAbsent(scan, _ -> QueryStreams.compileMatcher(catalog.getSnapshot(), entry, scan));
     }
 
-    /**
-     * Returns the ingest members from which a chain reads a scan, home members first. All chains of a query prefer the
-     * same one, which then scans once for all of them.
-     */
-    public List<String> listScanMembers(ClusterConfig config, int scan, String region) {
-        PartitionEntry partition = findPartition(scan, region);
-        if (partition == null) {
-            return List.of();
-        }
-        return ScanMembers.listByPreference(config, partition, entry.id());
-    }
-
-    /** Returns {@link #listScanMembers}, and then the standbys if {@code consumerRegion} is theirs. */
-    public List<String> listScanProducers(ClusterConfig config, int scan, String region, String consumerRegion) {
-        List<String> producers = new ArrayList<>(listScanMembers(config, scan, region));
-        PartitionEntry partition = findPartition(scan, region);
-        if (partition != null && region.equals(consumerRegion)) {
-            producers.addAll(partition.listActiveStandbys(catalog.getSnapshot()));
-        }
-        return producers;
-    }
-
-    private @Nullable PartitionEntry findPartition(int scan, String region) {
-        return catalog.getSnapshot()
-                .find(PartitionEntry.KIND, new PartitionId(getScan(scan).table(), region).toString());
-    }
-
-    /** Returns whether {@code node} runs a scan when nothing has failed. */
-    public boolean prefersScanMember(ClusterConfig config, int scan, String region, String node) {
-        int index = listScanMembers(config, scan, region).indexOf(node);
-        return index == 0 || (index > 0 && !allowsFailover());
-    }
-
     /** Returns whether the bound leaves time to detect a failed ingest member and turn to another. */
     public boolean allowsFailover() {
         return entry.maxDelayNanos() >= MIN_FAILOVER_BOUND_NANOS;
@@ -368,15 +314,14 @@ public final class DeployedQuery {
                 identity,
                 capacities.stepRowCount(),
                 getStep(step).outputKeys(),
-                countOutputs(step),
-                LineageRole.findRole(entry.plan(), step));
+                countOutputs(step));
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
             PipelineOptions options =
                     new PipelineOptions(entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes());
-            return step.scan() && entry.plan().hasSingleFragment()
+            return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);
         } catch (StackOverflowError | LinkageError error) {

@@ -1,2 +1,2 @@
-/** What a node's scans and stage replicas share: the deployed query, and the interface of a feed's producer. */
+/** A deployed query and its fragments, as a node's replicas see them. */
 package org.australis.dataflow.deployment;

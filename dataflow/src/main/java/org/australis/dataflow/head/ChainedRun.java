@@ -129,7 +129,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
                     driver.isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING,
                     feed.getLiveFrontier() > feed.getStableFrontier()
                             ? feed.getMissingAtLiveFrontier()
-                            : MissingInputs.mergeReturnedInput(label.missing()));
+                            : label.missing());
         }
         return super.getStatus();
     }

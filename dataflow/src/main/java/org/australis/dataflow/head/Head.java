@@ -91,7 +91,6 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
         if (stallCause != null) {
             output.setStalledOn(stallCause);
         }
-        output.getBroadcaster(0).setBusy(isOverloaded());
         if (isInputTrimmedEverywhere()) {
             output.onInputLost(union.getInputs().getReaders().stream()
                     .mapToLong(ScanReader::findRetainedFrom)
@@ -180,11 +179,6 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
     }
 
     @Override
-    public boolean isBusy() {
-        return isOverloaded();
-    }
-
-    @Override
     public boolean isOverloaded() {
         return driver.getPolicy().isOverloaded();
     }
@@ -197,7 +191,6 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
     @Override
     public StableState close() {
         isClosed = true;
-        output.getBroadcaster(0).setBusy(false);
         context.ticker().removeListener(tickListener);
         context.resources().memory().removeHolder(this);
         StableState state = driver.close();

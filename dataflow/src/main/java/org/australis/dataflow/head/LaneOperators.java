@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.stage.BufferedPipeline;
 import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
@@ -179,7 +180,7 @@ final class LaneOperators {
                             .map(PortBatch::rows)
                             .toList());
                     return EncodedBucket.encode(
-                            new Bucket(from, to, rows, List.of()),
+                            new Bucket(from, to, rows, Label.STABLE),
                             program.getScans().get(port).program());
                 })
                 .toList();

@@ -20,31 +20,25 @@ final class TentativePublisher {
             Feed feed = output.getFeeds().get(partition);
             if (bucket.bucket().to() > feed.getStableFrontier()) {
                 Segment segment = bucket.segments().get(partition).slice(feed.getStableFrontier(), Timestamps.END);
-                boolean isRevision = segment.from() < feed.getLiveFrontier();
                 if (storeSegment(feed, segment)) {
-                    output.pushTentative(partition, segment, originNanos, isRevision);
+                    output.pushTentative(partition, segment, originNanos);
                 }
             }
         }
     }
 
-    /** Returns false if the stored versions have all input of {@code segment}, and more. */
+    /** Returns false if the stored versions have all input of {@code segment}. */
     private static boolean storeSegment(Feed feed, Segment segment) {
         List<Span> gaps = feed.findGaps(segment.from(), segment.to());
         boolean mayHaveNewInput = !gaps.isEmpty();
         for (Segment stored : feed.read(segment.from(), segment.to())) {
             Segment part = segment.slice(stored.from(), stored.to());
-            boolean hasAllInput = !lacksInputOf(part, stored);
-            if (hasAllInput) {
+            if (!part.lacksInputOf(stored)) {
                 feed.store(part);
             }
-            mayHaveNewInput |= hasAllInput || lacksInputOf(stored, part);
+            mayHaveNewInput |= stored.lacksInputOf(part);
         }
-        gaps.forEach(gap -> feed.accept(segment.slice(gap.from(), gap.to()), false));
+        gaps.forEach(gap -> feed.accept(segment.slice(gap.from(), gap.to())));
         return mayHaveNewInput;
-    }
-
-    private static boolean lacksInputOf(Segment version, Segment other) {
-        return version.getLabel().lacksInputOf(other.getLabel(), version.from(), version.to());
     }
 }

@@ -41,7 +41,7 @@ public final class ProducerFeeds {
 
     private record ReceiverListener(Listener listener) implements FeedReceiver.Listener {
         @Override
-        public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
+        public void onSegment(Segment segment, List<Span> changedSpans, long originNanos) {
             if (originNanos != OriginTimeline.NO_ORIGIN) {
                 listener.onLiveSpan(segment.from(), segment.to(), originNanos);
             }
@@ -86,9 +86,8 @@ public final class ProducerFeeds {
                         endpoint.capacities());
                 FeedReceiver receiver = new FeedReceiver(
                         endpoint,
-                        new FeedId.Stage(queryId, input.index(), index, partition),
+                        new FeedId(queryId, input.index(), index, partition),
                         feed,
-                        FeedReceiver.Mode.ALL_REPLICAS,
                         new ReceiverListener(listener));
                 receiver.enableDeferredExtension();
                 producers.add(new Producer(port, input.index(), index, producerStart, feed, receiver));
@@ -147,9 +146,7 @@ public final class ProducerFeeds {
     /** Applies the quota, and reacts to failed replicas. */
     public void poll() {
         for (Producer producer : producers) {
-            Feed feed = producer.feed();
-            feed.applyQuota(
-                    Math.ceilDiv(endpoint.capacities().spoolQuotaBytes(), producers.size()), feed.getLiveFrontier());
+            producer.feed().applyQuota(Math.ceilDiv(endpoint.capacities().spoolQuotaBytes(), producers.size()));
             producer.receiver().poll();
         }
     }

@@ -2,7 +2,6 @@ package org.australis.dataflow.stage;
 
 import java.util.List;
 import org.australis.core.time.Span;
-import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
@@ -19,14 +18,11 @@ public interface StageOutput {
     /** The run stores its tentative output in these feeds. Only the replica adds stable output. */
     List<Feed> getFeeds();
 
-    /** For the run's own announcements. Segments go through this interface, which keeps their order. */
-    LiveBroadcaster getBroadcaster(int partition);
-
     /** Logs and delivers the stable lane's next bucket. A part that the log already has is skipped. */
     void publishStable(EncodedBucket bucket, long originNanos);
 
     /** Delivers a tentative segment, without storing it. */
-    void pushTentative(int partition, Segment segment, long originNanos, boolean isRevision);
+    void pushTentative(int partition, Segment segment, long originNanos);
 
     /**
      * Makes the stored tentative output of {@code span} stable. The span begins at the stable lane's frontier.
@@ -50,9 +46,6 @@ public interface StageOutput {
      * @param ingestRetainedFrom the time before which every ingest member of some region has refused input, or {@code BEGINNING}
      */
     void onInputLost(long ingestRetainedFrom);
-
-    /** Fails the replica for a permanent error that occurred outside of its own operators. */
-    void onInputFailure(String reason);
 
     /** The stable lane or the storage has thrown. The replica fails or restarts. */
     void onFailure(RuntimeException error);

@@ -62,9 +62,6 @@ public interface StageRun {
 
     Status getStatus();
 
-    /** Returns whether live output was late for lack of processing time, here or in a producer, at the last {@link #poll}. */
-    boolean isBusy();
-
     /** Returns whether live output is late for lack of processing time on this node. */
     boolean isOverloaded();
 

@@ -11,9 +11,4 @@ public interface StageRuntime {
      *     {@link StageRun#close} returned. After {@link StageRun#isOutdated}, a warm-up may remain.
      */
     StageRun createRun(FragmentProgram program, StableState state, StageOutput output);
-
-    /** Returns whether the replica is polled in this period of the host, with or without a run. See {@link StageRun#isBusy}. */
-    default boolean tryBeginPoll(long nowNanos, boolean isBusy) {
-        return true;
-    }
 }

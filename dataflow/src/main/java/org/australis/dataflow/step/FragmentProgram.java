@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineFactory;
-import org.australis.engine.plan.LineageRole;
 import org.australis.protocol.feed.MissingInput;
 
 /**
@@ -27,51 +26,11 @@ public record FragmentProgram(
         MissingInput identity,
         int stepRowCount,
         List<Integer> outputKeys,
-        int outputCount,
-        LineageRole lineageRole) {
-    public FragmentProgram(
-            String name,
-            PipelineFactory factory,
-            Supplier<PipelineFactory> compiler,
-            long start,
-            long lookback,
-            MissingInput identity,
-            int stepRowCount,
-            List<Integer> outputKeys,
-            int outputCount) {
-        this(
-                name,
-                factory,
-                compiler,
-                start,
-                lookback,
-                identity,
-                stepRowCount,
-                outputKeys,
-                outputCount,
-                LineageRole.NONE);
-    }
-
+        int outputCount) {
     /** Returns an equal program that may run concurrently with this one. */
     public FragmentProgram recompile() {
         return new FragmentProgram(
-                name,
-                compiler.get(),
-                compiler,
-                start,
-                lookback,
-                identity,
-                stepRowCount,
-                outputKeys,
-                outputCount,
-                lineageRole);
-    }
-
-    /** Returns a time up to {@code duration} before {@code outputFrom} whose output the retained input suffices for. */
-    public long extendBackward(long outputFrom, long duration, long retainedFrom) {
-        long earliest =
-                retainedFrom == Timestamps.BEGINNING ? start : Math.max(start, Timestamps.add(retainedFrom, lookback));
-        return Math.min(outputFrom, Math.max(earliest, Timestamps.subtract(outputFrom, duration)));
+                name, compiler.get(), compiler, start, lookback, identity, stepRowCount, outputKeys, outputCount);
     }
 
     /** Returns the time from which an empty pipeline must read in order to be right from {@code outputFrom} on. */

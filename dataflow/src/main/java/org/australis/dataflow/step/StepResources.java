@@ -8,7 +8,6 @@ public record StepResources(
         WorkerSlots liveSlots,
         WorkerSlots backgroundSlots,
         WorkerSlots largeOutputSlots,
-        ReplayGate replayGate,
         WorkMeter meter,
         LaneMemory memory) {
     /** A step holds its input, a chunk of output and that chunk's encoding. */
@@ -19,7 +18,6 @@ public record StepResources(
                 new WorkerSlots(scheduler, WorkerSlots.Kind.LIVE, countSlots(scheduler, capacities)),
                 new WorkerSlots(scheduler, WorkerSlots.Kind.BACKGROUND, countSlots(scheduler, capacities)),
                 new WorkerSlots(scheduler, WorkerSlots.Kind.LARGE_OUTPUT, 1),
-                new ReplayGate(scheduler),
                 new WorkMeter(),
                 new LaneMemory(capacities.heapBytes()));
     }

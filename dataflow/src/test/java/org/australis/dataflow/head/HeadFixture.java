@@ -28,7 +28,6 @@ import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.deployment.DeployedQuery;
-import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.Segment;
@@ -178,18 +177,13 @@ final class HeadFixture implements StageOutput {
     }
 
     @Override
-    public LiveBroadcaster getBroadcaster(int partition) {
-        throw new UnsupportedOperationException("the fixture has no subscribers");
-    }
-
-    @Override
     public void publishStable(EncodedBucket bucket, long originNanos) {
         assertThat(bucket.bucket().from()).isEqualTo(feed.getStableFrontier());
-        feed.accept(bucket.segments().getFirst(), false);
+        feed.accept(bucket.segments().getFirst());
     }
 
     @Override
-    public void pushTentative(int partition, Segment segment, long originNanos, boolean isRevision) {
+    public void pushTentative(int partition, Segment segment, long originNanos) {
         tentativeSegments.add(segment);
     }
 
@@ -211,9 +205,6 @@ final class HeadFixture implements StageOutput {
 
     @Override
     public void onInputLost(long ingestRetainedFrom) {}
-
-    @Override
-    public void onInputFailure(String reason) {}
 
     @Override
     public void onFailure(RuntimeException error) {

@@ -43,11 +43,6 @@ public record QueryPlan(
         return Timestamps.add(rowsEnd, startDuration);
     }
 
-    /** Returns whether one fragment reads all scans and produces the result. */
-    public boolean hasSingleFragment() {
-        return stages.size() == 1;
-    }
-
     /** Returns whether a step is a stage with a {@link PlanNode.TemporalJoin}, or a scan that only right sides of such joins read. */
     public boolean readsVersions(StageInput step) {
         if (!step.scan()) {

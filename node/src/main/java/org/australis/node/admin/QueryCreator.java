@@ -130,7 +130,6 @@ final class QueryCreator {
             placer = new QueryPlacer(config, draft.getSnapshot(), unreachableNodes);
         }
         return placer.placeQuery(
-                draft.getNextQueryId(),
                 plan,
                 new PlacementOptions(
                         options.maxDelayNanos(),

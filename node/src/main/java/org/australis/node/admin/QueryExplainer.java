@@ -42,9 +42,10 @@ final class QueryExplainer {
                     lines,
                     PlanDescriber.describeScan(plan, index),
                     // Earlier releases stored a separate deadline for the scans of a head.
-                    plan.hasSingleFragment()
-                            ? assignment.stages().getFirst().deadlineNanos()
-                            : assignment.scans().get(index).deadlineNanos(),
+                    assignment.stages().stream()
+                            .mapToLong(QueryEntry.StageAssignment::deadlineNanos)
+                            .min()
+                            .orElseThrow(),
                     List.of(streams));
         }
         for (int index = 0; index < plan.stages().size(); index++) {

@@ -18,11 +18,9 @@ import org.australis.simulation.workload.InputData;
 final class AbsentFragments {
     private final Map<String, List<String>> tablesByFragment = new HashMap<>();
     private final Map<String, BitSet> unreachableTicksByFragment = new HashMap<>();
-    private final boolean requiresFault;
 
-    /** With {@code requiresFault}, a fragment hides nothing unless some consumer could reach none of its replicas. */
-    AbsentFragments(History history, SubscriberHistory subscriber, boolean requiresFault) {
-        this.requiresFault = requiresFault;
+    /** A fragment hides nothing unless some consumer could reach none of its replicas. */
+    AbsentFragments(History history, SubscriberHistory subscriber) {
         history.samples().forEach((tick, sample) -> {
             QueryEntry query =
                     sample.catalog().find(QueryEntry.KIND, subscriber.getQuery().name());
@@ -36,10 +34,8 @@ final class AbsentFragments {
         int firstTick = InputData.getTick(Math.max(version.stableFrontier(), InputData.getTickStart(0)));
         int faultTick =
                 unreachableTicksByFragment.getOrDefault(fragment, new BitSet()).nextSetBit(firstTick);
-        return !requiresFault
-                        || (faultTick >= 0
-                                && faultTick
-                                        <= InputData.getTick(version.receipt().time()))
+        return faultTick >= 0
+                        && faultTick <= InputData.getTick(version.receipt().time())
                 ? tablesByFragment.getOrDefault(fragment, List.of())
                 : List.of();
     }

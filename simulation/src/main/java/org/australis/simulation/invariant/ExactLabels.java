@@ -8,7 +8,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
@@ -24,18 +23,16 @@ import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 
 /**
- * Each tentative version is exactly the result over all input but the spans of sites that its label names. An absent fragment explains
- * nothing. A version of a monotonic query or a semi-join may also keep the rows of those that it replaces.
- *
- * @param isChecked selects the plans whose labels must be exact
+ * Each tentative version is exactly the result over all input but the spans of sites that its label names. Only a fragment that was unreachable
+ * explains more. A version of a monotonic query or a semi-join may also keep the rows of those that it replaces.
  */
-record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
+final class ExactLabels implements Invariant {
     private record TableSite(String table, String site) {}
 
     @Override
     public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
-            if (history.findPlan(subscriber).filter(isChecked).isPresent()) {
+            if (history.findPlan(subscriber).isPresent()) {
                 findInexactVersion(history, subscriber)
                         .ifPresent(violation -> reporter.report(Severity.WRONG_STATUS, subscriber + ": " + violation));
             }
@@ -46,8 +43,13 @@ record ExactLabels(Predicate<QueryPlan> isChecked) implements Invariant {
         Map<Map<TableSite, List<Span>>, NavigableMap<Long, List<Row>>> resultsByLabel = new HashMap<>();
         boolean isMonotonic = subscriber.getQuery().template().getShape() == QueryTemplate.Shape.MONOTONIC
                 || subscriber.getQuery().template() == QueryTemplate.SEMI_JOIN;
+        AbsentFragments fragments = new AbsentFragments(history, subscriber);
         for (TentativeVersion version : TentativeVersion.listVersions(subscriber)) {
-            if (!canBeExact(history, version)) {
+            if (!canBeExact(history, version)
+                    || version.absentInput().stream()
+                            .anyMatch(entry -> !fragments
+                                    .listHiddenTables(version, entry.fragment())
+                                    .isEmpty())) {
                 continue;
             }
             List<Row> expectedRows = resultsByLabel

@@ -3,7 +3,6 @@ package org.australis.simulation.invariant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.australis.engine.plan.QueryPlan;
 import org.australis.simulation.history.History;
 import org.australis.simulation.invariant.Violation.Severity;
 
@@ -17,9 +16,8 @@ public interface Invariant {
             new ClockSkew(),
             new Correction(),
             new Isolation(),
-            // Plans of several fragments name reachable fragments as absent (N202).
-            new TentativeRows(QueryPlan::hasSingleFragment),
-            new ExactLabels(QueryPlan::hasSingleFragment),
+            new TentativeRows(),
+            new ExactLabels(),
             new TentativeReplacement(),
             new Stall(),
             new Status(),

@@ -8,9 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
@@ -21,10 +19,8 @@ import org.australis.simulation.workload.Row;
 /**
  * Each tentative row is true for a subset of the input, and a version lacks no row that is independent of the input that it names as
  * absent.
- *
- * @param requiresFault selects the plans in which only a fragment that was really unreachable can hide input
  */
-record TentativeRows(Predicate<QueryPlan> requiresFault) implements Invariant {
+final class TentativeRows implements Invariant {
     private record TableSite(String table, int site) {}
 
     @Override
@@ -47,13 +43,10 @@ record TentativeRows(Predicate<QueryPlan> requiresFault) implements Invariant {
         }
     }
 
-    private Optional<String> findOmittedRow(
+    private static Optional<String> findOmittedRow(
             History history, SubscriberHistory subscriber, List<TentativeVersion> versions) {
         Map<Set<TableSite>, NavigableMap<Long, List<Row>>> requiredRowsByAbsentSites = new HashMap<>();
-        AbsentFragments fragments = new AbsentFragments(
-                history,
-                subscriber,
-                history.findPlan(subscriber).filter(requiresFault).isPresent());
+        AbsentFragments fragments = new AbsentFragments(history, subscriber);
         boolean isConvex = subscriber.getQuery().template().getShape() != QueryTemplate.Shape.GENERAL;
         for (TentativeVersion version : versions) {
             Set<TableSite> absentSites = findAbsentSites(history, version, fragments);

@@ -132,7 +132,7 @@ class ClusterFuzzTest {
                                     index % 2 == 1,
                                     true)::write));
             for (QueryEntry query : cluster.getCatalog().list(QueryEntry.KIND)) {
-                FeedId feed = new FeedId.Stage(query.id(), query.stages().size() - 1, 0, 0);
+                FeedId feed = new FeedId(query.id(), query.stages().size() - 1, 0, 0);
                 long now = simulation.getEventTime();
                 sendMessages(
                         endpoint,

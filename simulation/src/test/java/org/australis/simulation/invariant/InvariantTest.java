@@ -2,9 +2,7 @@ package org.australis.simulation.invariant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
-import static org.australis.simulation.ExpectedViolations.restrictFailure;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,7 +23,6 @@ import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each invariant must reject a real history after one deliberate change. */
 class InvariantTest {
@@ -118,7 +115,6 @@ class InvariantTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N202", withExceptions = AssertionError.class)
     void stagedQueryNamesExactlyWhatItLacks() {
         Simulation simulation = new Simulation(
                 1,
@@ -129,13 +125,7 @@ class InvariantTest {
         simulation.runFor(20 * SECOND);
         simulation.getNetwork().heal();
         simulation.runFor(20 * SECOND);
-        History staged = restrictFailure(Violation.Severity.WRONG_STATUS, simulation::verify);
-        List<String> violations = new ArrayList<>();
-
-        for (Invariant invariant : List.of(new TentativeRows(_ -> true), new ExactLabels(_ -> true))) {
-            invariant.check(staged, (_, description) -> violations.add(description));
-        }
-        assertThat(violations).isEmpty();
+        simulation.verify();
     }
 
     private void removeTentativeRows() {

@@ -1,0 +1,91 @@
+package org.australis.client.subscriber;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.feed.Segment;
+import org.australis.protocol.feed.MissingInput;
+
+/**
+ * Decides whether a subscription is stalled or behind. The replicas report both. The one timeout, {@code max_delay} from the moment at
+ * which the newest input was sent, covers the replicas that cannot report. No wall clock is read.
+ */
+final class StallDetector {
+    private final Clock clock;
+    private final long pollPeriodNanos;
+    private long startNanos;
+    private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
+
+    private long outputEnd = Timestamps.BEGINNING;
+    /** The newest origin of a segment that has extended the output. A later version of a span can have a newer one. */
+    private long outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
+    /** When a segment without a recent origin last extended the output. */
+    private long lastBacklogNanos = Long.MIN_VALUE;
+
+    private List<MissingInput> stallCause = List.of();
+
+    StallDetector(Clock clock, long pollPeriodNanos) {
+        this.clock = clock;
+        this.pollPeriodNanos = pollPeriodNanos;
+        startNanos = clock.monotonicNanos();
+    }
+
+    /** Starts the timeout again, because the subscription has not been reading, or turns to other replicas. */
+    void restartTimeout() {
+        startNanos = clock.monotonicNanos();
+        newestOriginNanos = OriginTimeline.NO_ORIGIN;
+        outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
+        outputEnd = Timestamps.BEGINNING;
+    }
+
+    void recordSegment(Segment segment, long originNanos, long maxDelayNanos) {
+        newestOriginNanos = Math.max(newestOriginNanos, originNanos);
+        if (segment.to() > outputEnd) {
+            outputEnd = segment.to();
+            outputEndOriginNanos = Math.max(outputEndOriginNanos, originNanos);
+            if (originNanos < findOverdueNanos(maxDelayNanos) && (segment.isStable() || stallCause.isEmpty())) {
+                lastBacklogNanos = clock.monotonicNanos();
+            }
+        }
+    }
+
+    /** Returns why no input arrives, or an empty list if some does. {@code absenceSupplier} describes the last stage as absent. */
+    List<MissingInput> updateStallCause(
+            FeedReceiver receiver, long maxDelayNanos, Supplier<MissingInput> absenceSupplier) {
+        long overdueNanos = findOverdueNanos(maxDelayNanos);
+        boolean hasOrigin = newestOriginNanos != OriginTimeline.NO_ORIGIN;
+        boolean isOverdue = (hasOrigin ? newestOriginNanos : startNanos) < overdueNanos;
+        List<MissingInput> report = Objects.requireNonNullElse(receiver.findReportedStall(absenceSupplier), stallCause);
+        if (!report.isEmpty()) {
+            // A replica that is silent or starting may deliver before any row is late.
+            boolean isCertain = receiver.areAllReplicasResponsive()
+                    && report.stream().allMatch(input -> input.fragment().isEmpty());
+            stallCause = isOverdue || isCertain || (!hasOrigin && !stallCause.isEmpty()) ? report : List.of();
+        } else if (!hasOrigin || !isOverdue || lastBacklogNanos >= overdueNanos || receiver.isProducerBehind()) {
+            stallCause = List.of();
+        } else if (stallCause.isEmpty()) {
+            stallCause = List.of(absenceSupplier.get());
+        }
+        return stallCause;
+    }
+
+    /** Returns whether no input of the last {@code maxDelayNanos} has extended the output, although output is due. */
+    boolean isBehind(FeedReceiver receiver, long maxDelayNanos) {
+        long overdueNanos = findOverdueNanos(maxDelayNanos);
+        return newestOriginNanos != OriginTimeline.NO_ORIGIN
+                ? outputEndOriginNanos < overdueNanos
+                : startNanos < overdueNanos
+                        && (lastBacklogNanos >= overdueNanos
+                                || receiver.isProducerBehind()
+                                || receiver.hasStableBacklog());
+    }
+
+    /** Returns the origin that is {@code maxDelayNanos} old by the next poll. */
+    private long findOverdueNanos(long maxDelayNanos) {
+        return clock.monotonicNanos() + pollPeriodNanos - maxDelayNanos;
+    }
+}

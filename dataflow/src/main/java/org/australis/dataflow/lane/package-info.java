@@ -1,2 +1,0 @@
-/** Delay-process-correct within one fragment: SUnion, the stable and tentative lanes, and revision. */
-package org.australis.dataflow.lane;
