@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.feed.FeedMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -118,11 +119,11 @@ final class ReplicaOutput {
         gates.forEach(gate -> gate.getBroadcaster().setStalledOn(cause));
     }
 
-    /** Tells the subscribers whether the output may be late although input arrives. {@code run} is null if the replica has stopped. */
-    void announceBacklog(@Nullable StageRun run) {
-        boolean isBehind = run != null && (run.isOverloaded() || run.getStatus().state() == FeedState.CORRECTING);
+    /** Tells the subscribers whether the output may be late although input arrives. */
+    void announceLag( StageRun run) {
+        FeedMessage.Lag lag = run.isOverloaded() ? FeedMessage.Lag.OVERLOAD : run.getStatus().state() == FeedState.CORRECTING ? FeedMessage.Lag.BACKLOG : FeedMessage.Lag.NONE;
         for (DeliveryGate gate : gates) {
-            gate.getBroadcaster().setBehind(isBehind);
+            gate.getBroadcaster().setLag(lag);
         }
     }
 

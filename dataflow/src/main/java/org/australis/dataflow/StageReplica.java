@@ -101,10 +101,10 @@ final class StageReplica {
                     now,
                     lifecycle.getStableFrontier(),
                     output.getFeeds().getFirst().getLiveFrontier());
-            lifecycle.runGuardedTask(run::poll);
+            output.announceLag(run);
+lifecycle.runGuardedTask(run::poll);
         }
         if (!isClosed()) {
-            output.announceBacklog(findRun());
             repairer.poll();
             pollRecovery();
             capturer.poll();

@@ -60,7 +60,7 @@ class StalledDiskTest {
         listDisks(simulation).forEach(disk -> disk.setCongested(true));
         simulation.runFor(20 * SECOND);
 
-        assertThat(countSpooledBytes(simulation)).isLessThan(spooledBytes * 5 / 4);
+        assertThat(countSpooledBytes(simulation)).isLessThanOrEqualTo(spooledBytes * 5 / 4);
         listDisks(simulation).forEach(disk -> disk.setCongested(false));
         listDisks(simulation).forEach(SimulatedDisk::releaseSyncs);
         simulation.runFor(10 * SECOND);

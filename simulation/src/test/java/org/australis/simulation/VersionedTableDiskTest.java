@@ -1,5 +1,6 @@
 package org.australis.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -8,7 +9,6 @@ import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk space of a versioned table, and of a join that waits for it. */
@@ -47,20 +47,16 @@ class VersionedTableDiskTest {
 
     /** A head has no spool, since it reads the ingest log again. */
     @ParameterizedTest
-    @CsvSource({"fused, false", "staged, true"})
-    void joinWithASilentTableKeepsItsSpoolQuota(String placement, boolean hasSpool) {
+    @ValueSource(strings = {"fused", "staged"})
+    void joinWithASilentTableSpoolsNothing(String placement) {
         script.createQuery(
                 "q",
                 "max_delay = '3s', placement = '" + placement + "'",
                 "SELECT r.ts, COUNT(*) AS row_count FROM (SELECT ts, SIN(amount) AS amount FROM readings) r JOIN catalogue FOR SYSTEM_TIME AS OF r.ts AS c ON r.amount > c.amount GROUP BY r.ts");
         script.commitSegment(CATALOGUE_STREAM, 0, 1, new Reading(0, 7));
-        fixture.sendLiveRows(0, 50, ROWS_PER_SECOND, false);
-        long spoolBytes = countMaxDiskBytes("/spool/");
+        fixture.sendLiveRows(0, 150, ROWS_PER_SECOND, false);
 
-        fixture.sendLiveRows(50, 150, ROWS_PER_SECOND, false);
-
-        assertThat(spoolBytes > 0).isEqualTo(hasSpool);
-        assertThat(countMaxDiskBytes("/spool/")).isLessThan(hasSpool ? 2 * spoolBytes : 1);
+        assertThat(countMaxDiskBytes("/spool/")).isZero();
     }
 
     private long countMaxDiskBytes(String pathPart) {

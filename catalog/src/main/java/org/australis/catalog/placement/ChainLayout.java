@@ -75,7 +75,7 @@ final class ChainLayout {
      */
     List<List<List<String>>> assignNodes(
             PlacementOptions options, List<String> inputRegions, List<List<String>> nodesByScan, boolean farApart) {
-        group = connections.getGroups().findGroup(options, plan, nodesByScan, loads);
+        group = QueryGroups.appliesTo(plan) ? connections.getGroups().findGroup(options, plan, nodesByScan, loads) : List.of();
         int chainCount = Math.min(options.replicaCount(), config.nodes().size());
         options.regions().stream().distinct().forEach(region -> chains.add(new Chain(region, false)));
         namedChainCount = chains.size();
@@ -129,7 +129,7 @@ final class ChainLayout {
     }
 
     private boolean hasGroupOfNextChain(String node) {
-        return loads.getHeads().canJoinGroup(node, plan);
+        return QueryGroups.appliesTo(plan) ? node.equals(findGroupNode(0, 0, chains.size())) : loads.getHeads().canJoinGroup(node, plan);
     }
 
     private boolean hasReachableNode(String region) {
@@ -181,17 +181,16 @@ final class ChainLayout {
                         chain.nodes.subList(countEarlierFragments(), chain.nodes.size()), node.name()))
                 .preferMatching(node -> node.name().equals(groupNode))
                 .preferLowest(
-                        node -> replicasByStage.isEmpty() ? loads.getHeads().rankNode(node.name(), plan) : 0)
+                        node -> QueryGroups.appliesTo(plan) ? 0 : loads.getHeads().rankNode(node.name(), plan))
                 .preferLowest(node -> loads.getLoad(node.name())
                         + connections.estimateAddedLoad(node.name(), peers)
                         + addedLoadsByNode.getOrDefault(node.name(), 0.0))
                 .getFirst();
     }
 
-    /** Returns an empty string if the group has no such replica. The first stage joins a group of heads instead. */
+    /** Returns an empty string if the group has no such replica. */
     private String findGroupNode(int stage, int partition, int chainIndex) {
-        List<String> replicas =
-                stage == 0 || group.isEmpty() ? List.of() : group.get(stage).get(partition);
+        List<String> replicas = group.isEmpty() ? List.of() : group.get(stage).get(partition);
         return chainIndex < replicas.size() ? replicas.get(chainIndex) : "";
     }
 

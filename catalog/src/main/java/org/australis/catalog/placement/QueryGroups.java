@@ -27,6 +27,9 @@ final class QueryGroups {
         this.config = config;
     }
 
+    /** Returns false for a plan that {@link HeadGroups} places. */
+    static boolean appliesTo(QueryPlan plan) { return plan.stages().size() > 1; }
+
     /** Call it in the order in which the queries were created. */
     void addQuery(
             long maxDelayNanos,

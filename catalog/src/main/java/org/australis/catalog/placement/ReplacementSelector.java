@@ -40,7 +40,7 @@ final class ReplacementSelector {
                 .preferMatching(node -> query.stages().stream()
                         .flatMap(other -> other.replicasByPartition().stream())
                         .noneMatch(nodes -> nodes.contains(node)))
-                .preferLowest(node -> stage == 0 ? heads.rankNode(node, query.plan()) : 0)
+                .preferLowest(node -> QueryGroups.appliesTo(query.plan()) ? 0 : heads.rankNode(node, query.plan()))
                 .preferLowest(loads::getLoad)
                 .getFirst();
         loads.addReplica(newNode, query.plan(), stage);

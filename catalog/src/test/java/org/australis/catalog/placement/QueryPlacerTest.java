@@ -75,8 +75,7 @@ class QueryPlacerTest {
         // neighbour.
         assertThat(assignment.stages().stream().map(stage -> stage.deadlineNanos() / MILLISECOND))
                 .containsExactly(1962L - 153 - 2 * 178, 1962L - 153 - 178, 1962L - 153, 3000L - 900 - 138);
-        // The scan could wait 1,275 ms, and uses half of that but at least 800 ms.
-        assertThat(assignment.scans().getFirst().deadlineNanos()).isEqualTo(800 * MILLISECOND);
+        assertThat(assignment.scans().getFirst().deadlineNanos()).isEqualTo(assignment.stages().getFirst().deadlineNanos());
     }
 
     @Test

@@ -472,7 +472,7 @@ public final class QuerySubscription {
         if (description != null && live != null && feed != null) {
             long frontier = feed.getStableFrontier();
             statusTracker.recordBacklog(
-                    stallDetector.isBehind(live, description.maxDelayNanos())
+                    stallDetector.checkBehind(live, description.maxDelayNanos())
                             ? describeOutput(description, MissingInput.Cause.BACKLOG, frontier)
                             : null);
             statusTracker.recordStallCause(stallDetector.updateStallCause(

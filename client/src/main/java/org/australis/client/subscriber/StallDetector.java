@@ -1,5 +1,6 @@
 package org.australis.client.subscriber;
 
+import org.australis.dataflow.feed.FeedMessage;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -18,6 +19,9 @@ final class StallDetector {
     private final Clock clock;
     private final long pollPeriodNanos;
     private long startNanos;
+/** When the replicas last had no output that was due, while no origin is known. */
+private long lastIdleNanos;
+
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
 
     private long outputEnd = Timestamps.BEGINNING;
@@ -32,11 +36,13 @@ final class StallDetector {
         this.clock = clock;
         this.pollPeriodNanos = pollPeriodNanos;
         startNanos = clock.monotonicNanos();
+lastIdleNanos = startNanos;
     }
 
     /** Starts the timeout again, because the subscription has not been reading, or turns to other replicas. */
     void restartTimeout() {
         startNanos = clock.monotonicNanos();
+lastIdleNanos = startNanos;
         newestOriginNanos = OriginTimeline.NO_ORIGIN;
         outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
         outputEnd = Timestamps.BEGINNING;
@@ -47,7 +53,7 @@ final class StallDetector {
         if (segment.to() > outputEnd) {
             outputEnd = segment.to();
             outputEndOriginNanos = Math.max(outputEndOriginNanos, originNanos);
-            if (originNanos < findOverdueNanos(maxDelayNanos) && (segment.isStable() || stallCause.isEmpty())) {
+            if (originNanos < findOverdueNanos(maxDelayNanos) && (segment.isStable() || (originNanos != OriginTimeline.NO_ORIGIN && stallCause.isEmpty()))) {
                 lastBacklogNanos = clock.monotonicNanos();
             }
         }
@@ -65,7 +71,7 @@ final class StallDetector {
             boolean isCertain = receiver.areAllReplicasResponsive()
                     && report.stream().allMatch(input -> input.fragment().isEmpty());
             stallCause = isOverdue || isCertain || (!hasOrigin && !stallCause.isEmpty()) ? report : List.of();
-        } else if (!hasOrigin || !isOverdue || lastBacklogNanos >= overdueNanos || receiver.isProducerBehind()) {
+        } else if (!hasOrigin || !isOverdue || lastBacklogNanos >= overdueNanos || receiver.findProducerLag() == FeedMessage.Lag.OVERLOAD) {
             stallCause = List.of();
         } else if (stallCause.isEmpty()) {
             stallCause = List.of(absenceSupplier.get());
@@ -74,14 +80,11 @@ final class StallDetector {
     }
 
     /** Returns whether no input of the last {@code maxDelayNanos} has extended the output, although output is due. */
-    boolean isBehind(FeedReceiver receiver, long maxDelayNanos) {
+    boolean checkBehind(FeedReceiver receiver, long maxDelayNanos) {
         long overdueNanos = findOverdueNanos(maxDelayNanos);
-        return newestOriginNanos != OriginTimeline.NO_ORIGIN
-                ? outputEndOriginNanos < overdueNanos
-                : startNanos < overdueNanos
-                        && (lastBacklogNanos >= overdueNanos
-                                || receiver.isProducerBehind()
-                                || receiver.hasStableBacklog());
+        if (newestOriginNanos != OriginTimeline.NO_ORIGIN) { return outputEndOriginNanos < overdueNanos; }
+ if (lastBacklogNanos < overdueNanos && receiver.findProducerLag() == FeedMessage.Lag.NONE && !receiver.hasStableBacklog()) { lastIdleNanos = clock.monotonicNanos(); }
+ return lastIdleNanos < overdueNanos;
     }
 
     /** Returns the origin that is {@code maxDelayNanos} old by the next poll. */

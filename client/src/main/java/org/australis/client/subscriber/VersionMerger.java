@@ -99,10 +99,8 @@ final class VersionMerger {
             if (!old.lacksInputOf(incoming)) {
                 return false;
             }
-            if (incoming.lacksInputOf(old)) {
-                merged.add(old);
-            } else {
-                replaced.add(old);
+            (incoming.lacksInputOf(old) ? merged : replaced).add(old);
+if (incoming.getLabel().namesOnlyInputOf(old.getLabel())) {
                 incomingIndex = Math.min(incomingIndex, index);
             }
         }

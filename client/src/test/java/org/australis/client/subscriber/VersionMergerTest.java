@@ -95,7 +95,7 @@ class VersionMergerTest {
         mergeLabeledVersion(createLabel("ab", 0, 2), 5);
         mergeLabeledVersion(createLabel("a", 0, 1), 3);
 
-        assertThat(formatVersions()).containsExactly("0-10 ab[5] a[3]");
+        assertThat(formatVersions()).containsExactly("0-10 a[3] ab[5]");
     }
 
     /** The first version lacks one stream of site a, and the second both. The value is a count. */

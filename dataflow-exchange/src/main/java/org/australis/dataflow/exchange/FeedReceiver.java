@@ -1,5 +1,6 @@
 package org.australis.dataflow.exchange;
 
+import java.util.Comparator;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -238,11 +239,8 @@ public final class FeedReceiver {
         return upstreams.stream().anyMatch(upstream -> upstream.getStableFrontier() > feed.getStableFrontier());
     }
 
-    /** Returns whether some replica gets input, and each that does is behind. */
-    public boolean isProducerBehind() {
-        return upstreams.stream().anyMatch(Upstream::isProducing)
-                && upstreams.stream().filter(Upstream::isProducing).allMatch(Upstream::isBehind);
-    }
+    /** Returns the least lag of the replicas that get input. */
+    public FeedMessage.Lag findProducerLag() { return upstreams.stream().filter(Upstream::isProducing).map(Upstream::getLag).min(Comparator.naturalOrder()).orElse(FeedMessage.Lag.NONE); }
 
     public boolean areAllReplicasResponsive() {
         return upstreams.stream().allMatch(Upstream::isResponsive);

@@ -61,7 +61,7 @@ public final class LiveBroadcaster {
     private List<MissingInput> stalledOn = List.of();
     private @Nullable StopReason failure;
     private long replacementBoundary = Timestamps.END;
-    private boolean isBehind;
+    private FeedMessage.Lag lag = FeedMessage.Lag.NONE;
     private boolean isStatusScheduled;
 
     public LiveBroadcaster(Endpoint endpoint, long stableFrontier) {
@@ -149,13 +149,7 @@ public final class LiveBroadcaster {
         }
     }
 
-    /** See {@link FeedMessage.Status#isBehind}. */
-    public void setBehind(boolean newIsBehind) {
-        if (isBehind != newIsBehind) {
-            isBehind = newIsBehind;
-            scheduleStatus();
-        }
-    }
+    public void setLag(FeedMessage.Lag newLag) { if (lag != newLag) { lag = newLag; scheduleStatus(); } }
 
     /** Declares where a later version of the query takes over. {@code Timestamps.END} means that none does. */
     public void announceReplacement(long boundary) {
@@ -228,7 +222,7 @@ public final class LiveBroadcaster {
         Session session = subscriber.session;
         if (subscriber.needsStatus && session.isWritable()) {
             session.send(new FeedMessage.Status(
-                    stableFrontier, liveFrontier, stalledOn, isBehind, subscriber.skippedSegments)::write);
+                    stableFrontier, liveFrontier, stalledOn, lag, subscriber.skippedSegments)::write);
             subscriber.needsStatus = false;
             subscriber.skippedSegments = false;
             subscriber.isOverrun = false;

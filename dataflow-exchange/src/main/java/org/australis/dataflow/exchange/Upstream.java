@@ -42,7 +42,7 @@ final class Upstream implements SessionHandler {
     private long nextFetchNanos;
 
     private Label newestLabel = Label.STABLE;
-    private boolean isBehind;
+    private FeedMessage.Lag lag = FeedMessage.Lag.NONE;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable StopReason failure;
 
@@ -93,9 +93,7 @@ final class Upstream implements SessionHandler {
         return newestLabel;
     }
 
-    boolean isBehind() {
-        return isBehind;
-    }
+    FeedMessage.Lag getLag() { return lag; }
 
     List<MissingInput> getStalledOn() {
         return stalledOn;
@@ -188,7 +186,7 @@ final class Upstream implements SessionHandler {
                 stableFrontier = status.stableFrontier();
                 liveFrontier = status.liveFrontier();
                 stalledOn = status.stalledOn();
-                isBehind = status.isBehind();
+                lag = status.lag();
                 receiver.acceptProgress(status.skippedSegments());
             }
             case FeedMessage.Confirm confirmation -> {

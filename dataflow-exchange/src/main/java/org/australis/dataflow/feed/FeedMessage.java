@@ -12,20 +12,22 @@ public sealed interface FeedMessage {
     /** A segment. {@code originNanos} is on the producer's monotonic clock, or {@link OriginTimeline#NO_ORIGIN}. */
     record Data(Segment segment, long originNanos) implements FeedMessage {}
 
+    /** Why a replica's output may be late although input reaches it. The ordinals are part of the wire format. */
+    enum Lag { NONE, BACKLOG, OVERLOAD }
+
     /**
      * The replica's condition, which it sends after a subscription and at each change. Live segments also advance the frontiers.
      *
      * @param stableFrontier the end of what can be fetched as stable
      * @param liveFrontier the end of the newest segment
      * @param stalledOn the unreachable input if no input reaches the replica; otherwise empty
-     * @param isBehind whether its output may be late because it has a backlog or lacks processing time
      * @param skippedSegments whether earlier live segments were not sent on this session
      */
     record Status(
             long stableFrontier,
             long liveFrontier,
             List<MissingInput> stalledOn,
-            boolean isBehind,
+            Lag lag,
             boolean skippedSegments)
             implements FeedMessage {}
 
@@ -68,7 +70,7 @@ public sealed interface FeedMessage {
                 writer.writeLong(message.stableFrontier());
                 writer.writeLong(message.liveFrontier());
                 writer.writeList(message.stalledOn(), LabelCodec::writeEntry);
-                writer.writeBoolean(message.isBehind());
+                writer.writeEnum(message.lag());
                 writer.writeBoolean(message.skippedSegments());
             }
             case Confirm message -> {
@@ -112,8 +114,7 @@ public sealed interface FeedMessage {
                 new Status(
                         reader.readLong(),
                         reader.readLong(),
-                        reader.readList(LabelCodec::readEntry),
-                        reader.readBoolean(),
+                        reader.readList(LabelCodec::readEntry), reader.readEnum(Lag.values()),
                         reader.readBoolean());
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong(), reader.readBoolean());

@@ -54,8 +54,12 @@ public record Label(List<MissingInput> missing, List<AbsentSpan> absentSpans, lo
                 return true;
             }
         }
-        return !missing.stream()
-                .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
+        return !namesOnlyInputOf(other);
+    }
+
+    /** Returns whether {@code other} names every site and fragment that this label names as absent. */
+    public boolean namesOnlyInputOf(Label other) {
+        return missing.stream().filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
                 .allMatch(other::namesInput);
     }
 

@@ -135,7 +135,7 @@ class FeedTest {
     }
 
     @Test
-    void quotaEvictsTheMiddleOfASpoolAndAFetchRestoresIt() {
+    void quotaEvictsTheEndOfASpoolAndAFetchRestoresIt() {
         Feed feed = new Feed(storage, "feed", 0);
         for (int time = 0; time < 10_000; time += 10) {
             feed.accept(createSegment(time, time + 10, 0));
@@ -144,7 +144,7 @@ class FeedTest {
         assertThat(process.getDisk().listFiles().stream()
                         .mapToLong(path -> storage.open(path).size())
                         .sum())
-                .isBetween(1L << 20, 2L << 20);
+                .isBetween(15L << 16, 17L << 16);
         assertThat(feed.hasSpaceForBacklog()).isFalse();
         assertThat(feed.findGaps(0, 10_000)).containsExactly(new Span(feed.getStableFrontier(), 10_000));
 

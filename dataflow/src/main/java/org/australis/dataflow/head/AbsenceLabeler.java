@@ -95,8 +95,8 @@ final class AbsenceLabeler {
                     expiry = Math.min(expiry, Timestamps.add(run.to(), lookback));
                 }
                 namedRuns.add(new StreamSpans.Run(streams, start, run.to()));
-                spans.add(AbsentSpan.create(
-                        index.getScan(port), index.convertToTable(port, streams), start, run.to(), lookback));
+                BitSet knownStreams = index.convertToTable(port, streams);
+if (!knownStreams.isEmpty()) { spans.add(AbsentSpan.create(index.getScan(port), knownStreams, start, run.to(), lookback)); }
             }
         }
         return new Label(

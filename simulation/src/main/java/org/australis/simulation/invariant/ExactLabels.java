@@ -1,5 +1,6 @@
 package org.australis.simulation.invariant;
 
+import org.australis.core.time.Timestamps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -95,6 +96,10 @@ final class ExactLabels implements Invariant {
                             new TableSite(table, streams.get(index).getSiteOrName())))
                     .filter(Objects::nonNull)
                     .forEach(spans -> spans.add(new Span(span.from(), span.to())));
+        }
+        // The head knows only the name and the start of a site that is being added.
+        for (MissingInput entry : version.absentInput()) {
+            entry.sites().forEach(site -> spansBySite.replace(new TableSite(entry.table(), site), List.of(), List.of(new Span(entry.since(), Timestamps.END))));
         }
         return spansBySite;
     }
