@@ -186,7 +186,7 @@ public final class ChainMember {
         stageSender.sendTrees(stageOffer);
         head.resumeSteps();
         if (result != null) {
-            result.publishDueOutput(replica, !isCurrent());
+            result.publishDueOutput(replica, stageOffer);
         }
         return followers.values().stream().anyMatch(TreeFollower::hasNextEvent);
     }

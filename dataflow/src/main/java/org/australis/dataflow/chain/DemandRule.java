@@ -14,15 +14,15 @@ final class DemandRule {
                 .toList();
         return new LaneMessage.Demand(
                 viableTrees.stream()
-                        .filter(tree -> advancingTrees.stream().noneMatch(other -> other.supersedesTree(tree)))
+                        .filter(tree -> tree.route().isMinimalAmong(routes)
+                                && advancingTrees.stream().noneMatch(other -> other.supersedesTree(tree)))
                         .map(LaneTree::id)
                         .toList(),
                 routes.stream()
                         .filter(route -> allowsRequests
                                 && advancingTrees.stream()
                                         .noneMatch(tree -> tree.route().coversRoute(route))
-                                && routes.stream()
-                                        .noneMatch(other -> other.coversRoute(route) && !route.coversRoute(other)))
+                                && route.isMinimalAmong(routes))
                         .toList());
     }
 }

@@ -11,7 +11,7 @@ import org.australis.dataflow.step.WakeupTimer;
  * not, and a tree outlasts its use by some seconds.
  */
 final class HeldOutput {
-    private record Entry(EncodedBucket bucket, long originNanos) {}
+    private record Entry(Route route, EncodedBucket bucket, long originNanos) {}
 
     private final ChainContext context;
     private final OriginTimeline timeline;
@@ -25,9 +25,9 @@ final class HeldOutput {
         timer = new WakeupTimer(context.endpoint().environment(), context.updateRequester());
     }
 
-    void addBucket(EncodedBucket bucket, long originNanos) {
+    void addBucket(Route route, EncodedBucket bucket, long originNanos) {
         timeline.record(bucket.bucket().from(), bucket.bucket().to(), originNanos);
-        entries.add(new Entry(bucket, originNanos));
+        entries.add(new Entry(route, bucket, originNanos));
         context.requestUpdate();
     }
 
@@ -36,16 +36,17 @@ final class HeldOutput {
         return timeline.getOverdueFrontier() > stableFrontier;
     }
 
-    /** Publishes all output if some is overdue. If {@code isStableLate}, that includes output whose origin is too old to be known. */
-    void publishDueOutput(LocalReplica replica, boolean isStableLate) {
+    /** Publishes all output if some is overdue, except that which omits a fragment that has returned. {@code condition} is the replica's. */
+    void publishDueOutput(LocalReplica replica, LaneMessage.Offer condition) {
         long stableFrontier = replica.getStableState().getOutputFrontier();
         timeline.advanceClock(context.getNowNanos());
-        entries.removeIf(entry -> entry.bucket().bucket().to() <= stableFrontier);
+        entries.removeIf(entry ->
+                entry.bucket().bucket().to() <= stableFrontier || !entry.route().isMinimalAmong(condition.routes()));
         boolean isDue = isOverdue(stableFrontier);
         long byteCount = 0;
         for (Entry entry : entries) {
             byteCount += entry.bucket().segments().getFirst().estimateBytes();
-            isDue |= isStableLate && entry.originNanos() == OriginTimeline.NO_ORIGIN;
+            isDue |= !condition.isCurrent() && entry.originNanos() == OriginTimeline.NO_ORIGIN;
         }
         if (isDue || byteCount > context.logMemory().getWindowBytes()) {
             entries.forEach(entry -> replica.publishTentative(entry.bucket(), entry.originNanos()));

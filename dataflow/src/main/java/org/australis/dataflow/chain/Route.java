@@ -34,6 +34,11 @@ record Route(PlanFragment headFragment, String headNode, List<PlanFragment> omit
         return other.omittedFragments.containsAll(omittedFragments);
     }
 
+    /** Returns whether none of {@code routes} omits only a proper subset of this route's omissions. */
+    boolean isMinimalAmong(List<Route> routes) {
+        return routes.stream().noneMatch(other -> other.coversRoute(this) && !coversRoute(other));
+    }
+
     void write(WireWriter writer) {
         headFragment.write(writer);
         writer.writeString(headNode);

@@ -302,7 +302,7 @@ final class TreeFollower {
                     .addressRows(
                             new QueryPlan.StageInput(false, context.fragment().stage()), chunk));
         } else if (!step.isWarmUp()) {
-            result.addBucket(chunk, step.originNanos());
+            result.addBucket(tree.route(), chunk, step.originNanos());
         }
     }
 

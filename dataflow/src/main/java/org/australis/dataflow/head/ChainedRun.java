@@ -193,6 +193,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         LaneState stable = states.getStableState();
         Map<Integer, InputRows> rowsByPort = new TreeMap<>();
         if (stable.getCursor() < plan.limit()) {
+            producers.advanceTo(stable.getCursor());
             producers
                     .read(stable.getCursor(), plan.limit())
                     .forEach((port, segments) -> rowsByPort.put(
