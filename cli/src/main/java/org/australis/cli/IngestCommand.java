@@ -86,7 +86,7 @@ final class IngestCommand implements Callable<Integer> {
     @Nullable
     Duration maxLag;
 
-    @Option(names = "--resume", description = "Count and skip the rows of committed spans, instead of comparing them.")
+    @Option(names = "--resume", description = "Send the other spans even if the rows of a committed span differ.")
     boolean resume;
 
     @Option(

@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Markers, the clock and late rows in followed files and standard input. */
 @Timeout(180)
@@ -93,11 +95,43 @@ class LiveInputTest extends SingleNodeFixture {
     void resumeCountsTheRowsThatItSkips() throws IOException {
         createTable("skipping", 1);
         runCommand("ingest", "skipping", writeFile("1,1,10", "2,1,20")).assertSuccess();
-        assertThat(runCommand("ingest", "skipping", writeFile("2,1,21", "3,1,30"), "--resume", "--close")
+        assertThat(runCommand("ingest", "skipping", writeFile("2,1,20", "3,1,30"), "--resume", "--close")
                         .assertSuccess()
                         .errors())
                 .contains("skipped 1 rows");
         assertThat(readRecord("skipping")).isEqualTo("1,11,10 1,11,20 1,11,30");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"overlapping_file", "overlapping_pipe"})
+    void resumeFailsAndStoresSkippedRowsThatTheRecordLacks(String table) throws IOException {
+        createTable(table, 1);
+        runCommand("ingest", table, writeFile("1,1,10", "3,1,30"), "--resume").assertSuccess();
+        String[] rows = {"2,1,20", "4,1,40"};
+
+        CommandResult result = table.endsWith("file")
+                ? runCommand("ingest", table, writeFile(rows), "--resume", "--close")
+                : runWithInput(formatRows(rows), "ingest", table, "--resume", "--close");
+
+        result.assertFailure("the record may lack skipped rows", table + ".rejected.jsonl");
+        assertThat(Files.readAllLines(directory.resolve("spool/" + table + ".rejected.jsonl")))
+                .singleElement()
+                .asString()
+                .contains("00:00:02");
+        assertThat(readRecord(table)).isEqualTo("1,11,10 1,11,30 1,11,40");
+    }
+
+    @Test
+    void pipeWithoutAHeaderIsReportedAtItsFirstLine() throws Exception {
+        createTable("headless", 1);
+        Path path = directory.resolve("headless.pipe");
+        try (AgentInput pipe = new AgentInput.NamedPipe(path);
+                CommandProcess agent = startCommand("ingest", "headless", path, "--follow")) {
+            pipe.writeLines(List.of(formatTime(1) + ",1,10"));
+            assertThat(agent.waitForOutput("no row is read until a header arrives.*")
+                            .group())
+                    .contains("line 1", "the columns and delimiter options");
+        }
     }
 
     /** Stream 2 is an hour ahead, so the query is stable only as far as the clock takes the quiet stream 1. */

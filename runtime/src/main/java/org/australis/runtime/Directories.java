@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,11 +26,16 @@ public final class Directories {
         }
     }
 
-    /** Renames a complete file, so that a power loss leaves {@code target} with its old content or, after the return, the new one. */
-    public static void moveDurably(Path source, Path target) throws IOException {
-        try (FileChannel channel = FileChannel.open(source, StandardOpenOption.WRITE)) {
+    /** Syncs a file, or the entries of a directory. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
+    }
+
+    /** Renames a complete file, so that a power loss leaves {@code target} with its old content or, after the return, the new one. */
+    public static void moveDurably(Path source, Path target) throws IOException {
+        syncPath(source);
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         Path directory = DiskSyncer.getParent(target.toAbsolutePath());
         // A directory that is only writable cannot be opened.

@@ -318,13 +318,13 @@ final class ByteSpool implements ByteSink {
             }
             for (Path file : files) {
                 try {
-                    StateFiles.syncPath(file);
+                    Directories.syncPath(file);
                 } catch (NoSuchFileException _) {
                     // It has been released.
                 }
             }
             if (!files.isEmpty()) {
-                StateFiles.syncPath(directory);
+                Directories.syncPath(directory);
             }
         }
     }

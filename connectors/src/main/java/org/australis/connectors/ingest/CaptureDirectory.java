@@ -102,7 +102,7 @@ record CaptureDirectory(Path path) {
     /** The description goes first, so that no run opens a partly deleted capture. */
     void deleteFiles() throws IOException {
         Files.deleteIfExists(path.resolve(DESCRIPTION));
-        StateFiles.syncPath(path);
+        Directories.syncPath(path);
         Directories.deleteRecursively(path);
     }
 

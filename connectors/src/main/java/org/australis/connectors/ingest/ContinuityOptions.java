@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param overlap null if only the rows can tell
  * @param completeFrom the time from which the input has every row, or END
  * @param isCompleteFromBoundary whether the input has every row that its streams lack from their boundaries on
- * @param skipsCommittedSpans whether rows of committed spans are counted and skipped, and not compared
+ * @param skipsCommittedSpans whether the input is sent although it has other rows for a committed span
  */
 public record ContinuityOptions(
         @Nullable GapPolicy gapPolicy,

@@ -262,10 +262,9 @@ public final class Ingest implements Closeable {
     }
 
     private @Nullable InputCursor readCursor(String key) throws InterruptedException {
-        try (IngestProgress progress = new IngestProgress(
-                        messages, options.spoolRoot(), getContext().target().getTable(), false);
-                SpoolRecovery recovery = new SpoolRecovery(
-                        getContext(), null, new BoundaryFile(getContext().stateFiles()), progress)) {
+        IngestContext shared = getContext();
+        try (IngestProgress progress = new IngestProgress(shared, options.spoolRoot(), false);
+                SpoolRecovery recovery = new SpoolRecovery(shared, null, progress)) {
             return recovery.readCursor(key);
         }
     }
@@ -273,8 +272,8 @@ public final class Ingest implements Closeable {
     /** Waits until the cluster has described the table. */
     private TableDefinition connectTable() throws IOException, InterruptedException {
         IngestTarget target = new IngestTarget(client, table, messages);
-        boolean mayEnd = options.mode().isFinite() || options.mode() == Mode.PIPE;
-        if (target.getTable().reference() && !(options.streams().isEmpty() && mayEnd)) {
+        boolean isOneLoad = options.streams().isEmpty() && options.mode().mayEnd();
+        if (target.getTable().reference() && !isOneLoad) {
             throw AustralisException.invalid(
                     "'" + table
                             + "' is a reference table, which is loaded once and takes neither --stream nor --follow, --listen or --topic");

@@ -50,6 +50,10 @@ public record IngestOptions(
             return this == FILES || this == REDIRECTED_FILE;
         }
 
+        boolean mayEnd() {
+            return isFinite() || this == PIPE;
+        }
+
         /** Returns whether the producer outlives a run, so that the next one begins anywhere in its output. */
         boolean joinsProducer() {
             return this == NAMED_PIPE || this == CONNECTIONS || this == DATAGRAMS;

@@ -2,24 +2,26 @@ package org.australis.connectors.ingest;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.australis.client.source.PauseHandler;
 import org.australis.connectors.input.ConvertedRows;
 import org.australis.core.AustralisException;
+import org.australis.core.AustralisException.Code;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
-import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Hole;
@@ -37,19 +39,20 @@ final class IngestProgress implements AutoCloseable {
     private final Function<String, AbandonedRowFile> rowFiles;
     private volatile @Nullable AbandonedRowFile gapRows;
     /** Messages from the client's loop, which must not wait for standard error. */
-    private final List<String> queuedMessages = new ArrayList<>();
+    private final Queue<String> queuedMessages = new ConcurrentLinkedQueue<>();
 
     private final Set<String> reportedMessages = new HashSet<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("ingest-progress").factory());
     private long readRowCount;
     private long skippedRowCount;
+    private final LongAdder differingRowCount = new LongAdder();
     private long sentRowCount;
     /** The rows of sent segments that are in {@link #abandonedRows}. */
-    private long abandonedRowCount;
+    private final LongAdder abandonedRowCount = new LongAdder();
 
-    private String pausedStream = "";
-    private long uncomparedRowCount;
+    private volatile String pausedStream = "";
+    private final LongAdder uncomparedRowCount = new LongAdder();
     private long acknowledgedRowCount;
     private long unacknowledgedSegmentCount;
     private long boundary = Timestamps.BEGINNING;
@@ -58,12 +61,13 @@ final class IngestProgress implements AutoCloseable {
     private String lastReport = "";
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the timer.
-    IngestProgress(Consumer<String> messages, Path spoolRoot, TableDefinition table, boolean hasSpool) {
+    IngestProgress(IngestContext context, Path spoolRoot, boolean hasSpool) {
+        messages = context.messages();
         waitsForDisk = hasSpool;
-        rowFiles = suffix -> new AbandonedRowFile(spoolRoot, table, suffix, messages);
+        rowFiles = suffix -> new AbandonedRowFile(spoolRoot, context.target().getTable(), suffix, messages);
         rejectedRows = rowFiles.apply(".rejected.jsonl");
         abandonedRows = rowFiles.apply(ConvertedRows.ABANDONED_SUFFIX);
-        this.messages = messages;
+
         timer.scheduleWithFixedDelay(
                 this::reportProgress, REPORT_INTERVAL_NANOS, REPORT_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     }
@@ -79,7 +83,7 @@ final class IngestProgress implements AutoCloseable {
     }
 
     synchronized long getAcknowledgedRowCount() {
-        return Math.max(0, acknowledgedRowCount - abandonedRowCount);
+        return Math.max(0, acknowledgedRowCount - abandonedRowCount.sum());
     }
 
     void storeAbandonedRows(Batch rows) {
@@ -131,19 +135,17 @@ final class IngestProgress implements AutoCloseable {
     }
 
     /** {@code countsRows} is false for a source whose rows {@link #addSegment} does not count. */
-    PauseHandler createPauseHandler(boolean countsRows, boolean hasSpool) {
+    PauseHandler createPauseHandler(boolean countsRows, boolean storesRefusedRows) {
         Object origin = countsRows ? this : new Object();
         return new PauseHandler() {
             @Override
             public void onPause(String stream) {
-                synchronized (IngestProgress.this) {
-                    pausedStream = stream;
-                }
+                pausedStream = stream;
             }
 
             @Override
             public void storeRefusedRows(Batch rows) {
-                if (hasSpool) {
+                if (storesRefusedRows) {
                     rejectedRows.appendRows(rows, "the cluster has refused spooled rows", origin);
                 }
             }
@@ -151,9 +153,7 @@ final class IngestProgress implements AutoCloseable {
             @Override
             public void storeAbandonedRows(Batch rows) {
                 abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, origin);
-                synchronized (IngestProgress.this) {
-                    abandonedRowCount += countsRows ? rows.rowCount() : 0;
-                }
+                abandonedRowCount.add(countsRows ? rows.rowCount() : 0);
             }
         };
     }
@@ -179,12 +179,7 @@ final class IngestProgress implements AutoCloseable {
 
     /** Writes the messages that {@link #reportHole} has queued. */
     private void flushMessages() {
-        List<String> lines;
-        synchronized (this) {
-            lines = List.copyOf(queuedMessages);
-            queuedMessages.clear();
-        }
-        lines.forEach(messages);
+        Stream.generate(queuedMessages::poll).takeWhile(Objects::nonNull).forEach(messages);
     }
 
     /** Returns a future that succeeds when the segment's span is committed, also if its rows could not be compared. */
@@ -194,8 +189,8 @@ final class IngestProgress implements AutoCloseable {
         if (unacknowledgedSegmentCount++ == 0) {
             waitStartNanos = System.nanoTime();
         }
-        CompletableFuture<Void> commit = Futures.recoverError(
-                acknowledgement, AustralisException.Code.TRIMMED, _ -> addUncomparedRows(rowCount));
+        CompletableFuture<Void> commit =
+                Futures.recoverError(acknowledgement, Code.TRIMMED, _ -> uncomparedRowCount.add(rowCount));
         Futures.addCallbacks(
                 commit,
                 _ -> finishSegment(acknowledgement.isCompletedExceptionally() ? 0 : rowCount, null),
@@ -203,30 +198,40 @@ final class IngestProgress implements AutoCloseable {
         return commit;
     }
 
-    /** Throws if rows are in the file of a gap, or repeat committed spans but could not be compared with the committed rows. */
+    /** Like {@link #addSegment}, for a present span. Its future also succeeds if the cluster has other rows, or has trimmed them. */
+    CompletableFuture<Void> addSkippedSegment(int rowCount, long to, CompletableFuture<Void> outcome) {
+        addSkippedRows(rowCount);
+        var comparison = Futures.recoverError(outcome, Code.CONFLICT, _ -> differingRowCount.add(rowCount));
+        return addSegment(0, to, Futures.recoverError(comparison, Code.TRIMMED, _ -> {}));
+    }
+
+    /** Throws if rows are in the file of a gap, or have a committed span but are not known to equal the committed rows. */
     synchronized void requireAllAcknowledged() {
         if (gapRows != null) {
             throw new AustralisException(
-                    AustralisException.Code.TRIMMED,
+                    Code.TRIMMED,
                     "the input has ended, but is not known to cover all of its time" + gapRows.describeRows("holes")
                             + ". If no row precedes the input, pass --from");
         }
-        if (uncomparedRowCount > 0) {
+        if (differingRowCount.sum() > 0) {
             throw new AustralisException(
-                    AustralisException.Code.TRIMMED,
+                    Code.CONFLICT,
+                    "all other input is sent, but the record may lack skipped rows"
+                            + rejectedRows.describeRows("spans that have other committed rows")
+                            + ". Pass files that overlap in time to one command");
+        }
+        if (uncomparedRowCount.sum() > 0) {
+            throw new AustralisException(
+                    Code.TRIMMED,
                     "all input is sent, but " + uncomparedRowCount
                             + " rows are not acknowledged: their segments overlap committed rows that the retention has removed, so they could not be compared. Skip committed spans with --resume");
         }
     }
 
-    private synchronized void addUncomparedRows(int rowCount) {
-        uncomparedRowCount += rowCount;
-    }
-
     /** Throws the error of the first segment that the cluster has refused, if any. */
     synchronized void requireNoFailure() {
         if (firstFailure != null) {
-            String advice = firstFailure.code() == AustralisException.Code.CONFLICT
+            String advice = firstFailure.code() == Code.CONFLICT
                     ? ". Committed spans cannot change: input must repeat them exactly, or begin after them."
                             + " Pass files that overlap in time to one command. With --resume, it sends only the other spans, and skips all rows of committed ones. With --on-overlap continue, such rows of live input are late"
                     : "";

@@ -13,6 +13,7 @@ import org.australis.connectors.ingest.ContinuityOptions.Overlap;
 import org.australis.connectors.ingest.IngestOptions.Mode;
 import org.australis.connectors.ingest.RunDirectory.Validity;
 import org.australis.connectors.input.BadRowException;
+import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowSorter;
@@ -71,16 +72,13 @@ final class IngestRun implements AutoCloseable {
         TableDefinition table = context.target().getTable();
         RunDirectory directory =
                 options.writesSpool() ? RunDirectory.selectNew(options.spoolRoot(), table.name()) : null;
-        BoundaryFile boundaryFile = new BoundaryFile(context.stateFiles());
-        acknowledged = new AcknowledgedBoundary(boundaryFile);
-        progress = new IngestProgress(context.messages(), options.spoolRoot(), table, directory != null);
-        recovery = new SpoolRecovery(context, directory, boundaryFile, progress);
+        progress = new IngestProgress(context, options.spoolRoot(), directory != null);
+        recovery = new SpoolRecovery(context, directory, progress);
+        acknowledged = new AcknowledgedBoundary(recovery.boundaryFile);
         continuity = new Continuity(options.mode(), options.continuity(), cursor);
         heldRows = new HeldRows(continuity, rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
-        cutter = new SegmentCutter(
-                table, continuity, options.continuity().skipsCommittedSpans(), options.mode() != Mode.FILES);
-        acquirer = new StreamAcquirer(
-                context, options, recovery, boundaryFile, cutter, heldRows, continuity, captureRecovery);
+        cutter = new SegmentCutter(table, continuity, options.continuity().skipsCommittedSpans(), options.mode());
+        acquirer = new StreamAcquirer(context, options, recovery, cutter, heldRows, continuity, captureRecovery);
         spool = new RunSpool(context, options, directory, cursor, continuity, progress, recovery::reportHole);
         sender = new SegmentSender(options, spool.source, progress, acknowledged, continuity);
     }
@@ -127,7 +125,8 @@ final class IngestRun implements AutoCloseable {
     /** Like {@link #sendFeed}, from the run's cursor on. */
     void sendLiveInput(LiveInput input) throws InterruptedException {
         ReadState start = getCursor().state();
-        sendFeed(ReaderFeed.createFactory(options, List.of(input.openInput(start)), input, start));
+        Input text = input.openInput(start).withNotices(context.messages());
+        sendFeed(ReaderFeed.createFactory(options, List.of(text), input, start));
     }
 
     /** Throws if {@link #sendFeed} has returned although some rows are neither acknowledged nor abandoned. */

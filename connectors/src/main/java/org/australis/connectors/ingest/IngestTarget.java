@@ -93,8 +93,7 @@ final class IngestTarget {
                     .add(row);
         }
         Map<String, Batch> groups = new TreeMap<>();
-        indexesByStream.forEach(
-                (stream, indexes) -> groups.put(stream, rows.gather(indexes.elements(), indexes.size())));
+        indexesByStream.forEach((stream, indexes) -> groups.put(stream, SegmentCutter.selectRows(rows, indexes)));
         return groups;
     }
 

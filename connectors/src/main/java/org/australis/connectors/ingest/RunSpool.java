@@ -57,8 +57,9 @@ final class RunSpool implements AutoCloseable {
         boolean hasLongBacklog = directory != null || options.mode() == IngestOptions.Mode.TOPIC;
         long maxBytes = hasLongBacklog ? SourceOptions.DEFAULT_MAX_SPOOL_BYTES : MAX_UNACKNOWLEDGED_BYTES;
         Path path = directory == null ? null : directory.path();
+        boolean storesRefusedRows = directory != null || options.continuity().skipsCommittedSpans();
         source = target.openSource(new SourceOptions(maxBytes, path)
-                .withPauseHandler(progress.createPauseHandler(true, directory != null))
+                .withPauseHandler(progress.createPauseHandler(true, storesRefusedRows))
                 .withHoleListener(holeListener));
     }
 

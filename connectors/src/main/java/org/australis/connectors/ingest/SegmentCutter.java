@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.australis.connectors.ingest.IngestOptions.Mode;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
@@ -25,8 +26,9 @@ final class SegmentCutter {
      * All rows of {@code streams} in {@code [from, to)}.
      *
      * @param endsResend whether it holds the last committed span of a stream, after which the spans are new
+     * @param isSkipped whether its span is present, and {@code --resume} continues although the cluster has other rows for it
      */
-    record Segment(List<String> streams, long from, long to, Batch rows, boolean endsResend) {}
+    record Segment(List<String> streams, long from, long to, Batch rows, boolean endsResend, boolean isSkipped) {}
 
     /** A span after the resume point of streams of one region that is not sent. Unless it {@code hasEnded}, the next step may extend it. */
     record Gap(String region, Span span, boolean hasEnded) {}
@@ -35,9 +37,9 @@ final class SegmentCutter {
     enum Omission {
         /** Its span is abandoned, or its stream is closed. */
         ABANDONED,
-        /** Its span is present, and {@code --resume} skips it. */
+        /** Its span is present, and {@code --resume} leaves it in its topic. */
         SKIPPED,
-        /** Its span is present, and the input has too little of that span for a comparison. */
+        /** Its span is present, and the input cannot be compared with it. */
         UNCOMPARED,
         /** The input is not known to have the other rows of its span. */
         IN_GAP
@@ -46,27 +48,24 @@ final class SegmentCutter {
     /** What takes every stream to one boundary. */
     record Step(List<Segment> segments, Map<Gap, List<String>> streamsByGap, Map<Omission, Batch> omittedRows) {}
 
-    private record GroupKey(String region, Span span) {}
+    private record GroupKey(String region, Span span, boolean isSkipped) {}
 
-    private record Group(Span span, List<StreamCursor> cursors, IntArrayList rows) {}
+    private record Group(Span span, boolean isSkipped, List<StreamCursor> cursors, IntArrayList rows) {}
 
     private final TableDefinition table;
     private final Continuity continuity;
     private final boolean skipsPresentSpans;
-
-    /** Whether the new rows of a closed stream are omitted while another stream is open. Otherwise the cluster refuses them. */
-    private final boolean omitsClosedStreams;
+    private final Mode mode;
 
     private final Map<Object, StreamCursor> cursorsByValue = new LinkedHashMap<>();
     private @Nullable Object defaultStreamValue;
     private boolean hasOpenStream;
 
-    /** With {@code skipsPresentSpans}, no segment overlaps a span that is present at its stream's resume point. */
-    SegmentCutter(TableDefinition table, Continuity continuity, boolean skipsPresentSpans, boolean omitsClosedStreams) {
+    SegmentCutter(TableDefinition table, Continuity continuity, boolean skipsPresentSpans, Mode mode) {
         this.table = table;
         this.continuity = continuity;
         this.skipsPresentSpans = skipsPresentSpans;
-        this.omitsClosedStreams = omitsClosedStreams;
+        this.mode = mode;
     }
 
     /** Sets the stream of all rows, if the table has no stream column. */
@@ -112,11 +111,11 @@ final class SegmentCutter {
         return cursorsByValue.get(readStreamValue(rows, row));
     }
 
-    /** Returns whether the record can have no row of a stream at {@code time}. */
+    /** Returns whether the record can have no row of a stream at {@code time}. The cluster refuses a file's new rows of a closed stream. */
     boolean isAbandoned(StreamCursor cursor, long time) {
         ResumePoint point = cursor.resumePoint;
         return point.isAbandoned(time)
-                || (omitsClosedStreams
+                || (mode != Mode.FILES
                         && hasOpenStream
                         && cursor.isClosed()
                         && time >= point.status().rowsEnd()
@@ -135,7 +134,8 @@ final class SegmentCutter {
                     && !isAbandoned(cursor, time)
                     && time >= continuity.getAvailableFrom(cursor.resumePoint)) {
                 continuity.recordRepetition();
-                if (!skipsPresentSpans) {
+                // A refused segment in a spool would count as a proof of continuity for an input that has had a break.
+                if (!skipsPresentSpans || mode.mayEnd()) {
                     cursor.repeatFrom(time);
                 }
             }
@@ -153,10 +153,11 @@ final class SegmentCutter {
         cursors.sort(Comparator.comparing(cursor -> !sendsAllRows && cursor.resumePoint.isUnused()));
         for (StreamCursor cursor : cursors) {
             boolean wasExtending = cursor.isExtending();
-            for (Span span : cursor.takeSpans(to)) {
+            for (Span span : skipsPresentSpans ? cursor.splitSpans(cursor.takeSpans(to)) : cursor.takeSpans(to)) {
+                boolean isSkipped = skipsPresentSpans && cursor.resumePoint.isPresent(span.from());
                 Group group = groups.computeIfAbsent(
-                        new GroupKey(cursor.stream.region(), span),
-                        _ -> new Group(span, new ArrayList<>(), new IntArrayList()));
+                        new GroupKey(cursor.stream.region(), span, isSkipped),
+                        _ -> new Group(span, isSkipped, new ArrayList<>(), new IntArrayList()));
                 group.cursors().add(cursor);
                 groupsByCursor.computeIfAbsent(cursor, _ -> new ArrayList<>(1)).add(group);
             }
@@ -189,6 +190,7 @@ final class SegmentCutter {
         omittedIndexes.forEach((omission, indexes) -> omittedRows.put(omission, selectRows(rows, indexes)));
         List<Segment> segments = groups.values().stream()
                 .map(group -> createSegment(group, hasOneSegment ? rows : selectRows(rows, group.rows())))
+                .filter(segment -> !segment.isSkipped() || !segment.rows().isEmpty())
                 .toList();
         return new Step(segments, streamsByGap, omittedRows);
     }
@@ -206,7 +208,7 @@ final class SegmentCutter {
         } else if (cursor.isSent(time)) {
             return null;
         } else if (cursor.resumePoint.isPresent(time)) {
-            return skipsPresentSpans && time >= continuity.getAvailableFrom(cursor.resumePoint)
+            return skipsPresentSpans && mode == Mode.TOPIC && time >= continuity.getAvailableFrom(cursor.resumePoint)
                     ? Omission.SKIPPED
                     : Omission.UNCOMPARED;
         }
@@ -222,6 +224,7 @@ final class SegmentCutter {
                 rows,
                 group.cursors().stream()
                         .mapToLong(cursor -> cursor.resumePoint.boundary())
-                        .anyMatch(boundary -> span.from() < boundary && boundary <= span.to()));
+                        .anyMatch(boundary -> span.from() < boundary && boundary <= span.to()),
+                group.isSkipped());
     }
 }

@@ -97,10 +97,12 @@ final class SegmentSender {
                 source.waitForAdmissions();
             }
             progress.requireNoFailure();
-            acknowledgements.add(progress.addSegment(
-                    segment.rows().rowCount(),
-                    to,
-                    source.send(segment.streams(), segment.from(), segment.to(), segment.rows())));
+            int rowCount = segment.rows().rowCount();
+            var outcome = source.send(segment.streams(), segment.from(), segment.to(), segment.rows());
+            acknowledgements.add(
+                    segment.isSkipped()
+                            ? progress.addSkippedSegment(rowCount, to, outcome)
+                            : progress.addSegment(rowCount, to, outcome));
             if (segment.endsResend()) {
                 source.waitForAdmissions();
                 progress.requireNoFailure();

@@ -40,7 +40,7 @@ final class SpoolRecovery implements AutoCloseable {
     private final IngestTarget target;
     private final SpoolRegistry registry;
     private final @Nullable RunDirectory ownDirectory;
-    private final BoundaryFile boundaryFile;
+    final BoundaryFile boundaryFile;
     private final IngestProgress progress;
     private final Consumer<String> messages;
     private final RestoredStreams restoredStreams;
@@ -56,14 +56,10 @@ final class SpoolRecovery implements AutoCloseable {
     /** The spans of the recovered segments, by stream. The client's loop reads it too. */
     private final Map<String, List<Span>> pendingSpans = new ConcurrentHashMap<>();
 
-    SpoolRecovery(
-            IngestContext context,
-            @Nullable RunDirectory ownDirectory,
-            BoundaryFile boundaryFile,
-            IngestProgress progress) {
+    SpoolRecovery(IngestContext context, @Nullable RunDirectory ownDirectory, IngestProgress progress) {
         this.context = context;
         this.ownDirectory = ownDirectory;
-        this.boundaryFile = boundaryFile;
+        boundaryFile = new BoundaryFile(context.stateFiles());
         this.progress = progress;
         target = context.target();
         registry = context.registry();
@@ -169,8 +165,9 @@ final class SpoolRecovery implements AutoCloseable {
 
     /** Reports the parts of {@code hole} that no recovered segment fills. Any thread may call it. */
     void reportHole(Hole hole) {
-        collectPendingSpans(hole.stream())
-                .findGaps(hole.span().from(), hole.span().to())
+        SpanSet spans = new SpanSet();
+        pendingSpans.getOrDefault(hole.stream(), List.of()).forEach(span -> spans.add(span.from(), span.to()));
+        spans.findGaps(hole.span().from(), hole.span().to())
                 .forEach(span -> progress.reportHole(new Hole(hole.stream(), hole.streamCount(), span)));
     }
 
@@ -249,12 +246,6 @@ final class SpoolRecovery implements AutoCloseable {
         return Math.max(
                 boundaryFile.getHistory(stream).boundary(),
                 getSpooledHistory(stream).boundary());
-    }
-
-    private SpanSet collectPendingSpans(String stream) {
-        SpanSet spans = new SpanSet();
-        pendingSpans.getOrDefault(stream, List.of()).forEach(span -> spans.add(span.from(), span.to()));
-        return spans;
     }
 
     private List<String> listStreams(RunDirectory directory) {

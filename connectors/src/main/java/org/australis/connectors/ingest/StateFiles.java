@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -74,7 +73,7 @@ final class StateFiles {
         for (Path path : listCopies(suffix)) {
             try {
                 Files.deleteIfExists(path);
-                syncPath(path.resolveSibling("."));
+                Directories.syncPath(path.resolveSibling("."));
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot delete " + path, exception);
             }
@@ -99,15 +98,8 @@ final class StateFiles {
     static void replaceFile(Path path, Object content) {
         try {
             SecretFiles.writeSecret(path, Json.MAPPER.writeValueAsString(content));
-            syncPath(path.resolveSibling("."));
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write " + path, exception);
-        }
-    }
-
-    static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
         }
     }
 

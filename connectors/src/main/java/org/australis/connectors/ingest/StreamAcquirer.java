@@ -52,7 +52,6 @@ final class StreamAcquirer implements ChunkFilter {
             IngestContext context,
             IngestOptions options,
             SpoolRecovery recovery,
-            BoundaryFile boundaryFile,
             SegmentCutter cutter,
             HeldRows heldRows,
             Continuity continuity,
@@ -65,7 +64,7 @@ final class StreamAcquirer implements ChunkFilter {
         this.continuity = continuity;
         this.captureRecovery = captureRecovery;
         target = context.target();
-        foreignStreams = new ForeignStreams(context.locks(), boundaryFile, context.messages());
+        foreignStreams = new ForeignStreams(context.locks(), recovery.boundaryFile, context.messages());
     }
 
     /** Returns the names of the run's streams, in the order of their acquisition. */

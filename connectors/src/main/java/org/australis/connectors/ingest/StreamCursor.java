@@ -1,6 +1,7 @@
 package org.australis.connectors.ingest;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -102,6 +103,15 @@ final class StreamCursor {
         }
         boundary = Math.max(from, to);
         return sentSpans.intersect(from, to);
+    }
+
+    /** Divides {@code spans} into their present and their missing parts, in order. */
+    List<Span> splitSpans(List<Span> spans) {
+        List<Span> parts = new ArrayList<>();
+        spans.forEach(span -> parts.addAll(resumePoint.presentSpans().intersect(span.from(), span.to())));
+        spans.forEach(span -> parts.addAll(resumePoint.presentSpans().findGaps(span.from(), span.to())));
+        parts.sort(Comparator.comparingLong(Span::from));
+        return parts;
     }
 
     private void addCoveredPart(Span span, long from, long to) {

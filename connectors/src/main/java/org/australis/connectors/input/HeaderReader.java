@@ -32,6 +32,7 @@ final class HeaderReader {
     private long objectLineNumber;
 
     private boolean acceptsTitles;
+    private boolean hasReportedWait;
     private String formatText = "";
     private @Nullable Candidate closestCandidate;
     private @Nullable DelimitedFormat commentedHeader;
@@ -143,6 +144,16 @@ final class HeaderReader {
                 "no header precedes the line (" + error.getMessage() + ")",
                 title.text())));
         titleLines.clear();
+    }
+
+    /** Call it before a read that may block. Says once that the lines so far are no rows, since a header may never follow them. */
+    void reportMissingHeader() {
+        if (!hasReportedWait && !titleLines.isEmpty()) {
+            hasReportedWait = true;
+            input.notices()
+                    .accept("no row is read until a header arrives: "
+                            + createMissingHeaderError().getMessage());
+        }
     }
 
     /** Returns the lines from which {@link #readFormat} has taken the format so far, or an empty string. */

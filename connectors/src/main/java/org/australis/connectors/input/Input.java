@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 
 /**
@@ -14,9 +15,9 @@ import org.australis.core.AustralisException;
  *
  * @param name how error messages refer to it
  * @param filename the value of {@code filename} in a {@code set} expression
- *
+ * @param notices gets the cause of a wait, from any thread
  */
-public record Input(String name, String filename, Content content, Framing framing) {
+public record Input(String name, String filename, Content content, Framing framing, Consumer<String> notices) {
     public static final int MAX_RECORD_BYTES = LineReader.MAX_RECORD_BYTES;
 
     /** In FOLLOWED and SOCKET input, it follows the bytes of a writer or a datagram. No record extends across it. */
@@ -36,6 +37,10 @@ public record Input(String name, String filename, Content content, Framing frami
 
     public Input(String name, String filename, Content content) {
         this(name, filename, content, Framing.FILE);
+    }
+
+    public Input(String name, String filename, Content content, Framing framing) {
+        this(name, filename, content, framing, _ -> {});
     }
 
     /** Reads an input to its end, and submits its chunks to the context. */
@@ -60,11 +65,15 @@ public record Input(String name, String filename, Content content, Framing frami
 
     /** Returns the input under the name of one of its parts, such as a connection. */
     public Input withName(String partName) {
-        return new Input(partName, filename, content, framing);
+        return new Input(partName, filename, content, framing, notices);
     }
 
     public Input withFraming(Framing newFraming) {
-        return new Input(name, filename, content, newFraming);
+        return new Input(name, filename, content, newFraming, notices);
+    }
+
+    public Input withNotices(Consumer<String> listener) {
+        return new Input(name, filename, content, framing, listener);
     }
 
     private static Input fromPath(Path path, Content content) {

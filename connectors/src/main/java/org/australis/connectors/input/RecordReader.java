@@ -50,6 +50,9 @@ final class RecordReader {
                 return in.read(buffer, offset, length);
             }
             endChunk();
+            if (converter == null) {
+                header.reportMissingHeader();
+            }
             return hasUnresolvedLines()
                     ? in.read(buffer, offset, length)
                     : context.activity().waitForInput(() -> in.read(buffer, offset, length));

@@ -31,7 +31,7 @@ class SegmentCutterTest {
                     Map.of()),
             continuity,
             false,
-            false);
+            IngestOptions.Mode.FILES);
 
     @Test
     void newInputContinuesEachStreamAndSharesSegmentsWithinARegion() {

@@ -5,8 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
@@ -29,7 +27,7 @@ public final class SecretFiles {
         return HexFormat.of().formatHex(secret);
     }
 
-    /** Writes or replaces {@code file} atomically. It has mode 600 from its creation on. */
+    /** Writes or replaces {@code file} atomically and durably. It has mode 600 from its creation on. */
     public static void writeSecret(Path file, String content) throws IOException {
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Directories.createPrivate(directory);
@@ -39,8 +37,8 @@ public final class SecretFiles {
                 ".tmp",
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
-            Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            Files.writeString(temporaryFile, content);
+            Directories.moveDurably(temporaryFile, file);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
