@@ -26,7 +26,16 @@ So `FrontierFinality` and that refusal stay. `DeliveryRegister` and `FirstRunTra
 
 If the end is known, but every replica has lost the rows and fails before it has recomputed them, the replacement is now refused too (N701). It had left a gap without saying so.
 
-Trusting the file after a reboot has a price: [N830](bugs/N830-undetected-rollback-of-the-delivered-frontier.md).
+Trusting the file after a reboot was a guess too ([N830](bugs/N830-undetected-rollback-of-the-delivered-frontier.md)), so a reboot is a third such case.
+
+A second attempt to delete `FrontierFinality` ended on paper. Something must make an incomplete frontier complete again:
+
+| Instead of later input | Verdict |
+|---|---|
+| Nothing | After one reboot or eviction, every later failure of that query would need an operator's `boundary`, and every drop a fence. |
+| A peer's frontier | The lost replica may have been ahead of that peer. |
+| The committed frontier of the input, fetched after the loss | Sound, but it is the same inference with a call to every partition added. |
+| A witness before each delivery | It would remove the inference, but stable output would need a second reachable node. |
 
 ## Cost
 

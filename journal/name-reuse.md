@@ -24,6 +24,20 @@ follow a later replacement of the same query. It deletes nothing.
 
 The catalog keeps 5,000 such names. After that all count as reused, which bounds its size without forgetting one.
 
+## Delayed stream statements
+
+A delayed `PAUSE` overrode a later `RESUME`, and a delayed `ABANDON HOLES` gave up a later hole.
+
+| Option | Result |
+|---|---|
+| Record each change in the catalog, and use `catalog_version` | `ALTER STREAM` works without a catalog majority, and such a change would be missed. |
+| A version from the primary's memory | A `PAUSE` often causes a takeover, which would void it. |
+| A request for the versions of all streams before each script | It waits for every cut-off region. |
+| **A count per stream in the log. The refusal names a digest of the counts and holes, and the client repeats the request.** | Chosen. Only a client that still waits repeats it. |
+
+A first pause and its resumption need no version, as for names. A statement that changes nothing is logged too, so that it cancels a delayed one.
+Tests: `HttpApiTest.delayedStreamStatementOverridesNoLaterOne` and `delayedAbandonmentKeepsALaterHole`.
+
 ## Stale nodes
 
 | Option | Result |

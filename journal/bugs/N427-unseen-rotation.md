@@ -28,3 +28,20 @@ a copy and the truncation, or to an empty file that was then truncated. The agen
 **Still open.** A new file that is written and truncated before the agent first reads it equals one that never had those bytes, and inotify
 reports a truncation as a write. Stopping would mean a gap at every rotation. Seed 1080 of `AgentFaultTest` hit this within 7 ms.
 `FollowedFileTest.aSuccessorThatIsWrittenAndTruncatedUnseenIsNoDirectOne` is expected to fail.
+
+## Counterexample
+
+Written by a model. Nobody else has checked it yet.
+
+Between two looks of the agent at a file of size N, a writer does one of these. N is 0 after a rotation.
+
+| History | System calls | Right outcome |
+|---|---|---|
+| 1 | `write("kept\n")` | Continue. |
+| 2 | `write("lost\n")`, `ftruncate(N)`, `write("kept\n")` | Leave a gap. |
+
+**To the remedy, a proof of continuity.** Both leave the same inode, creation time, size and bytes, and the times of the last write. Linux reports a truncation as `IN_MODIFY`, and merges equal
+consecutive events. With a watch for all events, both gave `IN_CREATE, IN_OPEN, IN_MODIFY` for N = 0, and one `IN_MODIFY` for N = 5. While no agent runs, there are no events at all.
+
+**To stopping.** The two histories exist before every read of new bytes, at any offset. An agent that leaves a gap wherever history 2 is possible therefore leaves one at every append,
+and commits nothing. So `--follow` must assume that a writer does not take back bytes before they are read. A gap only at N = 0 would cover `copytruncate` and `> file`, but would put a hole after every ordinary rotation.

@@ -9,3 +9,4 @@ Status: fixed
 - **Rejected, not built.** A sync before each stable delivery: a stalled disk would stop the output. Assuming that the earlier run would have failed too: quotas depend on batch edges, the heap and other queries.
 - **Tests.** `FailureAfterRestartTest.replacementAfterARebootLeavesAGapOnlyIfItGivesAStart`, `replacementIsRefusedIfAnEarlierVersionCannotBeContinued`, and `replacementAfterARebootContinuesAtTheEndOfTheRecord`, which is expected to fail.
 - **Fixed later.** The frontier is now [synced before delivery](../durable-delivery.md). The refusal remains after a lost disk or the eviction of a replica that had not failed, where no node can know the end.
+  Since [N830](N830-undetected-rollback-of-the-delivered-frontier.md), the operator confirms the end after a reboot, with `boundary`.

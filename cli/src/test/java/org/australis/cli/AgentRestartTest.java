@@ -56,7 +56,7 @@ class AgentRestartTest extends SingleNodeFixture {
             readRecordUntil("rotated", 5);
         }
         runWithInput(formatRows("2.5,1,25", "6,1,60"), "ingest", "rotated", "--resume", "--close")
-                .assertSuccess();
+                .assertFailure("all other input is sent, but the record may lack skipped rows");
         assertThat(readRecord("rotated")).isEqualTo("1,11,10 1,11,25 1,11,30 1,11,60");
     }
 

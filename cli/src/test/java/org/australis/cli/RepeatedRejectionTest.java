@@ -96,7 +96,7 @@ class RepeatedRejectionTest extends SingleNodeFixture {
 
         runWithInput(input, "ingest", "ahead", "--on-error=skip").assertFailure("Committed spans cannot change");
         runWithInput(input, "ingest", "ahead", "--on-error=skip", "--resume", "--close")
-                .assertSuccess();
+                .assertFailure("all other input is sent, but the record may lack skipped rows");
 
         assertThat(readRecord("ahead")).isEqualTo("1,11,10 1,11,30");
     }

@@ -22,7 +22,8 @@ class UpgradedAgentTest extends SingleNodeFixture {
         String input = formatRows("1,1,\"\"", "3,3,\"\"", "5,5,\"\"");
 
         runWithInput(input, "ingest", "t").assertFailure("--resume");
-        runWithInput(input, "ingest", "t", "--resume", "--close").assertSuccess();
+        runWithInput(input, "ingest", "t", "--resume", "--close")
+                .assertFailure("all other input is sent, but the record may lack skipped rows");
         assertThat(readRecord("t")).isEqualTo("1,true 3,false 5,false");
     }
 

@@ -8,7 +8,7 @@ import org.australis.core.wire.WireWriter;
 /**
  * A time beyond which a replica has delivered no stable output.
  *
- * @param isComplete false if later output may have been delivered before the loss of this node's disk, by an evicted peer, or by the
+ * @param isComplete false if later output may have been delivered before a loss or a possible rollback of this node's disk, by an evicted peer, or by the
  *     version that this one recomputes
  * @param replicas the fragment's nodes. A complete frontier also covers each earlier peer that is not among them.
  */

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the delivered frontiers of a node. A file that is damaged, restored from a backup or known to be rolled back counts as missing.
+ * After a reboot it cannot be told from an earlier copy, so its frontiers are incomplete.
  *
  * <p>It is a {@link RecordFile} whose records end at sector boundaries: a header, and pages of entries. A page is overwritten in place,
  * which is atomic, so one fsync suffices and any invalid record is damage. The file is replaced when the set of fragments changes.
@@ -127,8 +128,12 @@ final class FrontierFile {
             LOG.warn("Ignoring {}: it is an earlier copy", PATH);
             return Content.MISSING;
         }
+        boolean isCurrent = sequence > 0;
         sequence = storedSequence;
-        return new Content(frontiers, listsAllReplicas);
+        if (!isCurrent) {
+            frontiers.replaceAll((_, frontier) -> new DeliveredFrontier(frontier.time(), false, frontier.replicas()));
+        }
+        return new Content(frontiers, listsAllReplicas && isCurrent);
     }
 
     private void replaceFile(List<Page> pages, boolean listsAllReplicas, Runnable callback) {

@@ -50,10 +50,12 @@ final class FrontierFinality {
         changeListener.accept(delivered);
     }
 
-    /** Returns the time beyond which no stable output was delivered, or null if it is unknown. */
-    @Nullable
-    Long findDeliveredEnd(long loggedFrontier) {
-        return delivered.isComplete() || isFinal(loggedFrontier) ? Math.max(delivered.time(), loggedFrontier) : null;
+    /** Returns the end of the stable output that is known to have been delivered. */
+    DeliveredFrontier computeDeliveredEnd(long loggedFrontier) {
+        return new DeliveredFrontier(
+                Math.max(delivered.time(), loggedFrontier),
+                delivered.isComplete() || isFinal(loggedFrontier),
+                delivered.replicas());
     }
 
     /** Returns whether the output up to {@code loggedFrontier} includes all that this node and its evicted peers have delivered. */

@@ -295,15 +295,14 @@ final class ReplicaLifecycle {
             FrontierFinality finality = output.getFinality();
             long loggedFrontier = getLoggedFrontier();
             // A lost state is recomputed from the end of the surviving output.
-            Long deliveredEnd = cause == FailureEntry.Cause.ERROR || finality.isFinal(loggedFrontier)
-                    ? finality.findDeliveredEnd(loggedFrontier)
-                    : null;
+            boolean isEndUsed = cause == FailureEntry.Cause.ERROR || finality.isFinal(loggedFrontier);
+            DeliveredFrontier end = finality.computeDeliveredEnd(loggedFrontier);
             failures.recordFailure(
                     id,
                     cause,
                     reason,
-                    Objects.requireNonNullElse(deliveredEnd, loggedFrontier),
-                    deliveredEnd != null,
+                    isEndUsed ? end.time() : loggedFrontier,
+                    isEndUsed && end.isComplete(),
                     retainedFrom);
         }
         endRun();

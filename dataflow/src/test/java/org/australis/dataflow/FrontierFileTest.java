@@ -92,7 +92,9 @@ class FrontierFileTest {
         writeContent(file, createContent(2, FRAGMENT_COUNT, REPLICAS));
 
         process.powerOff();
-        assertThat(openFile().readContent()).isEqualTo(createContent(2, FRAGMENT_COUNT, REPLICAS));
+        assertThat(openFile().readContent().frontiers().values())
+                .hasSize(FRAGMENT_COUNT)
+                .containsOnly(new DeliveredFrontier(2, false, REPLICAS));
     }
 
     @Test

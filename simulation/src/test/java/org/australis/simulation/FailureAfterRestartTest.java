@@ -3,12 +3,14 @@ package org.australis.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.function.Consumer;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.time.Timestamps;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
@@ -16,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of a query that has failed while it caught up after a restart. */
 class FailureAfterRestartTest extends FailingQueryFixture {
@@ -68,12 +69,12 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     @Test
-    void replacementAfterARebootContinuesAtTheEndOfTheRecord() {
+    void replacementAfterARebootContinuesAtTheEndOfTheRecordOnceTheOperatorConfirmsIt() {
         createQuery(PAIRS);
         sendSeconds(3);
         failDuringRestart(SimulatedProcess::powerOff);
 
-        assertReplacementLeavesNoGap();
+        assertReplacementLeavesNoGap(formatReplacement(fetchProposedBoundary()));
     }
 
     @Test
@@ -111,7 +112,21 @@ class FailureAfterRestartTest extends FailingQueryFixture {
         script.cluster.executeSql(REPLACEMENT_WITH_START);
 
         assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
-                .isEqualTo((fault == Fault.DAMAGED_FRONTIERS ? nextSecond : deliveredEnd) * SECOND);
+                .isEqualTo((fault == Fault.CRASH ? deliveredEnd : nextSecond) * SECOND);
+    }
+
+    @Test
+    void confirmedBoundaryAfterARebootCannotPrecedeTheStoredFrontier() {
+        long deliveredEnd = failBeforeDeliveredEnd(Fault.POWER_LOSS) * SECOND;
+        String options = "start = '1970-01-01T00:00:00Z', boundary = '%s'";
+
+        assertThatThrownBy(() -> script.cluster.executeSql(
+                        formatReplacement(options.formatted(Timestamps.format(deliveredEnd - SECOND)))))
+                .hasMessageContaining("the earliest boundary is");
+        script.cluster.executeSql(formatReplacement(options.formatted(Timestamps.format(deliveredEnd))));
+
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
+                .isEqualTo(deliveredEnd);
     }
 
     @ParameterizedTest
@@ -134,7 +149,6 @@ class FailureAfterRestartTest extends FailingQueryFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N830", withExceptions = AssertionError.class)
     void replacementIsRefusedAfterARollbackWithAReboot() {
         assertRefusalAfterRollback(SimulatedProcess::powerOff);
     }
@@ -207,8 +221,24 @@ class FailureAfterRestartTest extends FailingQueryFixture {
         script.world.runUntil(() -> script.showQueries().getFirst().contains("failed"), SECOND);
     }
 
+    /** Returns the option that the refusal of a replacement proposes. */
+    private String fetchProposedBoundary() {
+        String message =
+                catchThrowable(() -> script.cluster.executeSql(REPLACEMENT)).getMessage();
+        assertThat(message).contains("give boundary = ");
+        return message.replaceAll(".*(boundary = '[^']*').*", "$1");
+    }
+
+    private static String formatReplacement(String options) {
+        return REPLACEMENT.replaceFirst(" AS ", " WITH (" + options + ") AS ");
+    }
+
     private void assertReplacementLeavesNoGap() {
-        assertThatCode(() -> script.cluster.executeSql(REPLACEMENT)).doesNotThrowAnyException();
+        assertReplacementLeavesNoGap(REPLACEMENT);
+    }
+
+    private void assertReplacementLeavesNoGap(String replacement) {
+        assertThatCode(() -> script.cluster.executeSql(replacement)).doesNotThrowAnyException();
         script.world.runFor(5 * SECOND);
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runFor(20 * SECOND);

@@ -13,6 +13,7 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token is valid in the backups of all nodes. */
 class RestoreHoldTest {
@@ -72,6 +73,18 @@ class RestoreHoldTest {
         script.commitSegment(1, 0, 1);
 
         assertThat(nodes).allMatch(this::acceptsToken);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N860", withExceptions = AssertionError.class)
+    void undeclaredSnapshotRestoreAcceptsNoRevokedToken() {
+        revokeToken();
+        nodes.forEach(SimulatedProcess::powerOff);
+        nodes.forEach(node -> node.restoreDisk(backups.get(nodes.indexOf(node))));
+        nodes.forEach(SimulatedProcess::restart);
+
+        assertThat(script.world.tryRunUntil(() -> nodes.stream().anyMatch(this::acceptsToken), 10 * SECOND))
+                .isFalse();
     }
 
     private void revokeToken() {

@@ -228,7 +228,8 @@ final class QueryReplacer {
 
     /**
      * Returns the end of a failed version's record, or {@code Timestamps.END} if it is unknown. The last stage knows it best:
-     * another fragment may be unable to reach the frontier of the failed one.
+     * another fragment may be unable to reach the frontier of the failed one. With the option boundary, the statement asserts that
+     * no unknown output follows.
      */
     private CompletableFuture<Long> findRecordEnd(
             Statement.CreateQuery statement, CatalogSnapshot snapshot, QueryEntry version) {
@@ -238,6 +239,10 @@ final class QueryReplacer {
         }
         return RecordReplicas.fetchStatuses(version, statusFetcher).thenApply(outputs -> {
             long recordEnd = computeRecordEnd(failures, outputs);
+            if (recordEnd == Timestamps.END && statement.options().boundary().isPresent()) {
+                recordEnd = computeReachedEnd(
+                        outputs, Math.max(version.computeRecordStart(), failures.findFailedFrontier()));
+            }
             if (recordEnd != Timestamps.END && !(statement.options().start() instanceof StartOption.At)) {
                 RecordReplicas.requireDeliveredOutput(version, outputs, recordEnd);
             }
@@ -251,10 +256,12 @@ final class QueryReplacer {
                 .filter(output -> output.hasStopped() && output.frontierFinal())
                 .count();
         return finalCount == version.listOutputNodes().size()
-                ? outputs.stream()
-                        .mapToLong(FragmentStatus::stableFrontier)
-                        .reduce(version.computeRecordStart(), Math::max)
+                ? computeReachedEnd(outputs, version.computeRecordStart())
                 : failures.findRecordEnd();
+    }
+
+    private static long computeReachedEnd(List<FragmentStatus> outputs, long minEnd) {
+        return outputs.stream().mapToLong(FragmentStatus::stableFrontier).reduce(minEnd, Math::max);
     }
 
     /** Returns the earliest start of {@code candidate} as the successor of a failed version, which may be behind the trim limit. */
@@ -402,7 +409,9 @@ final class QueryReplacer {
                     "query " + failures.query().name() + " has failed at " + Timestamps.format(failedFrontier)
                             + ", but a replica that has since restarted or moved may have delivered later rows, so the new SQL can begin only at "
                             + Timestamps.format(boundary)
-                            + "; resume the query with more memory first, or give a start to accept the gap");
+                            + "; resume the query with more memory first, give boundary = '"
+                            + Timestamps.format(failedFrontier)
+                            + "' if no subscriber has received stable output after that time, or give a start to accept the gap");
         }
     }
 
