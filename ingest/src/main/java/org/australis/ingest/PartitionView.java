@@ -3,6 +3,7 @@ package org.australis.ingest;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
@@ -116,11 +117,13 @@ public interface PartitionView {
     List<StreamRows> readStreams(StreamSpan span);
 
     /**
-     * Like {@link #readStreams}, without caches and without waiting for the log's disk. Any thread may call the supplier.
+     * Like {@link #readStreams}, without caches and without waiting for the log's disk. Call the supplier on a worker: it reads and decodes.
      *
      * @param isCommitted whether all of {@code span} is committed
+     * @param isColumnNeeded the other columns keep their indexes, but have undefined types and values
      */
-    CompletableFuture<Supplier<List<StreamRows>>> readStreamsAsynchronously(StreamSpan span, boolean isCommitted);
+    CompletableFuture<Supplier<List<StreamRows>>> readStreamsAsynchronously(
+            StreamSpan span, boolean isCommitted, IntPredicate isColumnNeeded);
 
     /** Returns the streams whose creation is committed, in log order. */
     List<? extends StreamView> getStreams();

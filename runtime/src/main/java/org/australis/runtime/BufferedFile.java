@@ -9,9 +9,12 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
 import org.australis.core.io.UnreadableDataException;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +169,30 @@ final class BufferedFile implements Storage.File {
         queue.wakeWriter();
     }
 
+    /** See {@link Storage#prepareRead}. Returns null if the file does not have its path on disk yet, or lacks the range. */
+    @Nullable
+    Supplier<byte[]> tryPrepareRead(long position, int length) {
+        if (queue.getCompletedOffset() < pathOffset || position + length > size) {
+            return null;
+        }
+        SpanSet gaps = new SpanSet();
+        byte[] bufferedBytes = index.intersects(position, position + length) ? new byte[length] : null;
+        if (bufferedBytes == null) {
+            gaps.add(position, position + length);
+        } else {
+            index.read(position, bufferedBytes, 0, length, (from, _, _, byteCount) -> gaps.add(from, from + byteCount));
+        }
+        Path absolutePath = context.root().resolve(path);
+        return () -> {
+            byte[] bytes = bufferedBytes == null ? new byte[length] : bufferedBytes;
+            for (Span gap : gaps.toList()) {
+                readByPath(
+                        absolutePath, gap.from(), bytes, (int) (gap.from() - position), (int) (gap.to() - gap.from()));
+            }
+            return bytes;
+        };
+    }
+
     void closeReadChannel() {
         FileChannel channel = readChannel;
         readChannel = null;
@@ -253,11 +280,23 @@ final class BufferedFile implements Storage.File {
         }
     }
 
-    private static boolean tryRead(Path absolutePath, long position, byte[] target) {
+    private static void readByPath(Path absolutePath, long position, byte[] target, int offset, int length) {
         try (FileChannel channel = FileChannel.open(absolutePath)) {
-            OpenFile.readAt(channel, position, target, 0, target.length);
+            try {
+                OpenFile.readAt(channel, position, target, offset, length);
+            } catch (IOException exception) {
+                throw new UnreadableDataException(absolutePath.toString(), position, length, exception);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot open " + absolutePath, exception);
+        }
+    }
+
+    private static boolean tryRead(Path absolutePath, long position, byte[] target) {
+        try {
+            readByPath(absolutePath, position, target, 0, target.length);
             return true;
-        } catch (IOException _) {
+        } catch (UncheckedIOException _) {
             // The read that follows the prefetch reports the error.
             return false;
         }

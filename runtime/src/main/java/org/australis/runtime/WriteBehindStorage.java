@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
@@ -139,6 +141,15 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
     @Override
     public void prefetchUncached(String path, long position, int length, Runnable callback) {
         prefetchRange(path, position, length, true, callback);
+    }
+
+    @Override
+    public CompletableFuture<Supplier<byte[]>> prepareRead(String path, long position, int length) {
+        BufferedFile file = tree.findFile(normalizePath(path));
+        Supplier<byte[]> reader = file == null ? null : file.tryPrepareRead(position, length);
+        return reader == null
+                ? Storage.super.prepareRead(path, position, length)
+                : CompletableFuture.completedFuture(reader);
     }
 
     private void prefetchRange(String path, long position, int length, boolean isUncached, Runnable callback) {

@@ -75,6 +75,11 @@ final class WriteBuffer {
             return true;
         }
 
+        boolean intersects(long from, long to) {
+            Map.Entry<Long, Extent> entry = extentsByPosition.lowerEntry(to);
+            return entry != null && entry.getValue().getEnd() > from;
+        }
+
         void removeRange(long from, long to) {
             splitAt(from);
             splitAt(to);

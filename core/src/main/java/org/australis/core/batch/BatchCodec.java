@@ -3,6 +3,7 @@ package org.australis.core.batch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.wire.WireReader;
@@ -157,14 +158,19 @@ public final class BatchCodec {
     }
 
     public static Batch read(WireReader reader) {
-        return readBatch(reader, MAX_COLUMN_COUNT);
+        return readColumns(reader, _ -> true);
+    }
+
+    /** Like {@link #read}, but a column whose index fails {@code isNeeded} holds 32-bit zeros. The time column must pass. */
+    public static Batch readColumns(WireReader reader, IntPredicate isNeeded) {
+        return readBatch(reader, MAX_COLUMN_COUNT, isNeeded);
     }
 
     static Batch readWideBatch(WireReader reader) {
-        return readBatch(reader, reader.remaining());
+        return readBatch(reader, reader.remaining(), _ -> true);
     }
 
-    private static Batch readBatch(WireReader reader, int maxColumnCount) {
+    private static Batch readBatch(WireReader reader, int maxColumnCount, IntPredicate isNeeded) {
         int rowCount = reader.readCount(MAX_ROW_COUNT);
         if (rowCount == 0) {
             return Batch.EMPTY;
@@ -174,9 +180,14 @@ public final class BatchCodec {
             skipColumns(reader.duplicate(), rowCount, columns.length);
         }
         CompactColumnCodec compactCodec = null;
+        Column placeholder = null;
         for (int index = 0; index < columns.length; index++) {
             int tag = reader.readByte();
-            if (tag < COMPACT_FLAG) {
+            if (!isNeeded.test(index)) {
+                skipColumn(reader, tag, rowCount);
+                placeholder = placeholder == null ? new Column.Ints(new int[rowCount], null) : placeholder;
+                columns[index] = placeholder;
+            } else if (tag < COMPACT_FLAG) {
                 columns[index] = readColumn(reader, decodeType(reader, tag), rowCount);
             } else {
                 compactCodec = compactCodec == null ? new CompactColumnCodec(rowCount) : compactCodec;
@@ -202,25 +213,30 @@ public final class BatchCodec {
         for (int index = 0; index < columnCount; index++) {
             int tag = reader.readByte();
             types[index] = decodeType(reader, tag);
-            if (tag >= COMPACT_FLAG) {
-                CompactColumnCodec.skipColumn(reader, types[index], rowCount);
-                continue;
-            }
-            if (reader.readBoolean()) {
-                reader.readView(reader.readVarLong());
-            }
-            switch (types[index]) {
-                case INT -> PackedIntegers.skipValues(reader, rowCount, Integer.BYTES);
-                case LONG -> PackedIntegers.skipValues(reader, rowCount, Long.BYTES);
-                case DOUBLE -> reader.readView((long) rowCount * Double.BYTES);
-                case BYTES -> reader.readView(PackedIntegers.sumInts(reader, rowCount));
-            }
+            skipColumn(reader, tag, rowCount);
         }
         int timeColumn = reader.readCount(columnCount) - 1;
         if (timeColumn < 0) {
             PackedIntegers.skipValues(reader, rowCount, Long.BYTES);
         } else if (types[timeColumn] != PhysicalType.LONG) {
             throw createTimeColumnError(reader, timeColumn);
+        }
+    }
+
+    private static void skipColumn(WireReader reader, int tag, int rowCount) {
+        PhysicalType type = decodeType(reader, tag);
+        if (tag >= COMPACT_FLAG) {
+            CompactColumnCodec.skipColumn(reader, type, rowCount);
+            return;
+        }
+        if (reader.readBoolean()) {
+            reader.readView(reader.readVarLong());
+        }
+        switch (type) {
+            case INT -> PackedIntegers.skipValues(reader, rowCount, Integer.BYTES);
+            case LONG -> PackedIntegers.skipValues(reader, rowCount, Long.BYTES);
+            case DOUBLE -> reader.readView((long) rowCount * Double.BYTES);
+            case BYTES -> reader.readView(PackedIntegers.sumInts(reader, rowCount));
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.australis.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,13 @@ public interface BatchRanges extends Iterable<Batch> {
 
     /** Reads the form of {@link BatchCodec}. The result may share the reader's array, and may throw CORRUPT for a range later. */
     static BatchRanges read(WireReader reader) {
+        return readColumns(reader, _ -> true);
+    }
+
+    /** Like {@link #read}, but it may omit columns as {@link BatchCodec#readColumns} does. */
+    static BatchRanges readColumns(WireReader reader, IntPredicate isNeeded) {
         BatchRanges ranges = EncodedRanges.tryRead(reader.duplicate());
-        return ranges != null ? ranges : wrapBatch(BatchCodec.read(reader));
+        return ranges != null ? ranges : wrapBatch(BatchCodec.readColumns(reader, isNeeded));
     }
 
     /** Returns whether {@link #read} would decode a large batch whole, because it has compact columns. */

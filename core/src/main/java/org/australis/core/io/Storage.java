@@ -1,6 +1,10 @@
 package org.australis.core.io;
 
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A directory tree of files. Paths are relative and use '/'. Changes are readable at once; only a sync
@@ -60,6 +64,32 @@ public interface Storage {
     /** Like {@link #prefetch}, but the callback reads what the device holds, and not a cached copy. */
     default void prefetchUncached(String path, long position, int length, Runnable callback) {
         prefetch(path, position, length, callback);
+    }
+
+    /**
+     * Prepares a read of existing bytes, without waiting for the disk. Any thread may call the supplier. It may block, and throws
+     * {@code UncheckedIOException} or returns other bytes if the file has been renamed, deleted or truncated by then.
+     */
+    default CompletableFuture<Supplier<byte[]>> prepareRead(String path, long position, int length) {
+        CompletableFuture<byte[]> prefetch = new CompletableFuture<>();
+        CompletableFuture<Supplier<byte[]>> result = prefetch.thenApply(bytes -> {
+            if (!exists(path)) {
+                throw new UncheckedIOException(new NoSuchFileException(path));
+            }
+            File file = open(path);
+            try {
+                file.read(position, bytes, 0, length);
+                return () -> bytes;
+            } catch (UncheckedIOException exception) {
+                return () -> {
+                    throw exception;
+                };
+            } finally {
+                file.close();
+            }
+        });
+        prefetch(path, position, length, () -> prefetch.complete(new byte[length]));
+        return result;
     }
 
     /** Returns whether so many writes wait for the disk that further ones may soon block. Omit those that are optional. */

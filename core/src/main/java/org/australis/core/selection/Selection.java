@@ -1,5 +1,6 @@
 package org.australis.core.selection;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -71,6 +72,14 @@ public record Selection(@Nullable List<String> streams, List<Integer> columns, R
         return Objects.equals(streams, other.streams)
                 && columns.containsAll(other.columns)
                 && filter.contains(other.filter);
+    }
+
+    /** Returns the columns that {@link #selectRows} reads. */
+    public BitSet findReadColumns() {
+        BitSet readColumns = new BitSet();
+        columns.forEach(readColumns::set);
+        filter.listConstrainedColumns().forEach(readColumns::set);
+        return readColumns;
     }
 
     /** Returns whether {@code schema} has all columns that this selection names. Check it before applying a received selection. */

@@ -214,7 +214,7 @@ public final class RecordFile {
         if (position == getFirstPosition()) {
             rewriteHeader();
         }
-        encodeRecord(payload, ChunkedBytes.CHUNK_BYTES, (part, offset) -> file.overwrite(position + offset, part));
+        encodeRecord(payload, (part, offset) -> file.overwrite(position + offset, part));
     }
 
     /**
@@ -245,21 +245,35 @@ public final class RecordFile {
 
     /** Appends the first {@code length} bytes of {@code payload} as a record and returns its position. */
     public long append(byte[] payload, int length) {
-        return appendRecord(ChunkedBytes.wrapRange(payload, 0, length), Integer.MAX_VALUE);
+        return append(new byte[0], payload, length);
+    }
+
+    /** Like {@link #append(byte[], int)}, for a payload that begins with {@code prefix}. */
+    public long append(byte[] prefix, byte[] payload, int length) {
+        long position = getAppendPosition();
+        int payloadLength = prefix.length + length;
+        WireWriter record = new WireWriter(RECORD_OVERHEAD_BYTES + payloadLength);
+        record.writeInt(payloadLength);
+        ByteBuffer checksum = record.reserve(Integer.BYTES);
+        record.writeRaw(prefix, 0, prefix.length);
+        record.writeRaw(payload, 0, length);
+        checksum.putInt(computeChecksum(record.array(), 0, payloadLength));
+        file.append(record.array(), 0, record.size());
+        return position;
     }
 
     /** Appends a record and returns its position. A large one takes several writes, so a failure may leave a part of it. */
     public long append(ChunkedBytes payload) {
-        return appendRecord(payload, ChunkedBytes.CHUNK_BYTES);
+        long position = getAppendPosition();
+        encodeRecord(payload, (part, _) -> file.append(part, 0, part.length));
+        return position;
     }
 
-    private long appendRecord(ChunkedBytes payload, int maxWriteBytes) {
+    private long getAppendPosition() {
         if (truncatedSize != NO_TRUNCATION) {
             throw new IllegalStateException("cannot append to " + path + " before its truncation is synced");
         }
-        long position = file.size();
-        encodeRecord(payload, maxWriteBytes, (part, _) -> file.append(part, 0, part.length));
-        return position;
+        return file.size();
     }
 
     /** Returns the payload of the record at {@code position}, or throws CORRUPT. */
@@ -290,6 +304,17 @@ public final class RecordFile {
     /** Returns the payload of the record at {@code position}, or null if there is no valid one. */
     public byte @Nullable [] tryRead(long position) {
         return tryRead(file, position, size());
+    }
+
+    /** Returns the length of the payload of the record at {@code offset} of {@code bytes}, or throws CORRUPT. */
+    public static int verifyRecord(byte[] bytes, int offset) {
+        WireReader reader = new WireReader(bytes, offset, bytes.length - offset);
+        int length = reader.readInt();
+        int checksum = reader.readInt();
+        if (length < 0 || length > reader.remaining() || checksum != computeChecksum(bytes, offset, length)) {
+            throw AustralisException.corrupt("the record at offset " + offset + " is truncated or corrupt");
+        }
+        return length;
     }
 
     /** Returns the unverified size of the record at {@code position}, with its overhead, or 0 if it cannot be one. */
@@ -462,7 +487,7 @@ public final class RecordFile {
     }
 
     /** Passes each part of the record to {@code partWriter}, with its offset. */
-    private static void encodeRecord(ChunkedBytes payload, int maxPartBytes, ObjIntConsumer<byte[]> partWriter) {
+    private static void encodeRecord(ChunkedBytes payload, ObjIntConsumer<byte[]> partWriter) {
         WireWriter prefix = new WireWriter(RECORD_OVERHEAD_BYTES);
         prefix.writeInt(payload.getSize());
         CRC32C checksum = startChecksum(prefix.array());
@@ -471,8 +496,15 @@ public final class RecordFile {
         WireReader record = new WireReader(ChunkedBytes.concatenateParts(List.of(prefix.toChunks(), payload)));
         while (record.remaining() > 0) {
             int offset = record.position();
-            partWriter.accept(record.readRaw(Math.min(maxPartBytes, record.remaining())), offset);
+            partWriter.accept(record.readRaw(Math.min(ChunkedBytes.CHUNK_BYTES, record.remaining())), offset);
         }
+    }
+
+    private static int computeChecksum(byte[] bytes, int recordOffset, int payloadLength) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, recordOffset, Integer.BYTES);
+        checksum.update(bytes, recordOffset + RECORD_OVERHEAD_BYTES, payloadLength);
+        return (int) checksum.getValue();
     }
 
     private static CRC32C startChecksum(byte[] prefix) {

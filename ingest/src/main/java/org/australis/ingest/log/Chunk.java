@@ -7,9 +7,11 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
+import org.australis.core.io.UnreadableDataException;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
@@ -42,7 +44,12 @@ public final class Chunk {
     private LongArrayList positions = new LongArrayList();
     private @Nullable RecordFile file;
     private @Nullable ChunkSummary summary;
-    private @Nullable AustralisException damage;
+
+    /** A reader on another thread may set it. */
+    private volatile @Nullable AustralisException damage;
+
+    private final AtomicInteger truncationCount = new AtomicInteger();
+    private TimeIndex timeIndex = new TimeIndex();
     private long indexPosition;
     /** The value of {@link #computeRowsEnd} while the chunk is not sealed. */
     private long appendedRowsEnd;
@@ -254,6 +261,36 @@ public final class Chunk {
                 entries.get(offset), EntryHeader.removeHeader(readRecord(source, positions.getLong(offset))));
     }
 
+    TimeIndex getTimeIndex() {
+        timeIndex.addEntries(getEntries());
+        return timeIndex;
+    }
+
+    /** See {@link EntryLog#createReader}. */
+    EntryLog.RangeReader createReader(EntryRange range) {
+        List<LogEntry> expectedEntries = List.copyOf(
+                getEntries().subList((int) (range.firstIndex() - firstIndex), (int) (range.endIndex() - firstIndex)));
+        int expectedTruncationCount = truncationCount.get();
+        return () -> storage.prepareRead(path, range.position(), range.byteCount())
+                .thenApply(reader -> () -> {
+                    try {
+                        RecordBlock block = new RecordBlock(reader.get());
+                        block.requireEntries(expectedEntries);
+                        return block;
+                    } catch (AustralisException | UnreadableDataException exception) {
+                        if (truncationCount.get() != expectedTruncationCount) {
+                            throw new AustralisException(
+                                    AustralisException.Code.UNAVAILABLE, "the log no longer has " + range);
+                        }
+                        AustralisException error =
+                                AustralisException.corrupt(path + " has a truncated or corrupt record after byte "
+                                        + range.position() + ": " + exception.getMessage());
+                        damage = error;
+                        throw error;
+                    }
+                });
+    }
+
     /** See {@link EntryLog#findRange}. */
     EntryRange findRange(long from, long to, int minBytes) {
         long entriesEnd = summary == null ? getByteCount() : indexPosition;
@@ -268,9 +305,8 @@ public final class Chunk {
     }
 
     public void append(EncodedEntry entry) {
-        byte[] payload =
-                new EntryHeader(getEndIndex(), appendedRowsEnd, terms.lastId()).encodePayload(version, entry.bytes());
-        positions.add(load().append(payload));
+        byte[] header = new EntryHeader(getEndIndex(), appendedRowsEnd, terms.lastId()).encodeHeader(version);
+        positions.add(load().append(header, entry.bytes(), entry.bytes().length));
         entries.add(entry.entry());
         terms = terms.appendEntry(entry.entry());
         if (entry.entry() instanceof LogEntry.Segment segment) {
@@ -310,6 +346,8 @@ public final class Chunk {
     /** Removes the entries from {@code index} on, and unseals the chunk. Sync it and wait before appending. */
     void truncate(long index) {
         RecordFile target = load();
+        truncationCount.incrementAndGet();
+        timeIndex = new TimeIndex();
         int entryCount = (int) (index - firstIndex);
         if (entryCount < entries.size()) {
             target.truncate(positions.getLong(entryCount));
@@ -370,6 +408,7 @@ public final class Chunk {
             file.close();
             file = null;
             entries = new ArrayList<>();
+            timeIndex = new TimeIndex();
             positions = new LongArrayList();
             streamIndex = null;
         }

@@ -47,6 +47,11 @@ record EntryHeader(long index, long priorRowsEnd, long priorTermId) {
         return index >= minIndex && index <= maxIndex;
     }
 
+    /** Returns the length of the header of the payload at {@code offset}, or 0 if it has none. */
+    static int findLength(byte[] bytes, int offset, int payloadBytes) {
+        return payloadBytes > 0 && isComplete(bytes[offset], payloadBytes) ? getByteCount(bytes[offset]) : 0;
+    }
+
     /** Returns the encoded entry in the payload of a record of any version. */
     static byte[] removeHeader(byte[] payload) {
         return isPresent(payload) ? Arrays.copyOfRange(payload, getByteCount(payload[0]), payload.length) : payload;
@@ -54,8 +59,15 @@ record EntryHeader(long index, long priorRowsEnd, long priorTermId) {
 
     /** Returns the payload of the entry's record in a chunk of the format {@code version}. */
     byte[] encodePayload(int version, byte[] entryBytes) {
+        byte[] header = encodeHeader(version);
+        byte[] payload = Arrays.copyOf(header, header.length + entryBytes.length);
+        System.arraycopy(entryBytes, 0, payload, header.length, entryBytes.length);
+        return payload;
+    }
+
+    byte[] encodeHeader(int version) {
         if (version < FIRST_VERSION) {
-            return entryBytes;
+            return new byte[0];
         }
         byte tag = version == FIRST_VERSION ? FIRST_VERSION_TAG : TAG;
         WireWriter writer = new WireWriter(BYTES);
@@ -63,9 +75,7 @@ record EntryHeader(long index, long priorRowsEnd, long priorTermId) {
         writer.writeLong(index);
         writer.writeLong(priorRowsEnd);
         writer.writeLong(priorTermId);
-        byte[] payload = Arrays.copyOf(writer.array(), getByteCount(tag) + entryBytes.length);
-        System.arraycopy(entryBytes, 0, payload, getByteCount(tag), entryBytes.length);
-        return payload;
+        return Arrays.copyOf(writer.array(), getByteCount(tag));
     }
 
     private static boolean isComplete(byte tag, int payloadBytes) {

@@ -7,14 +7,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.SyncedRange;
 import org.australis.core.time.Timestamps;
@@ -33,6 +37,12 @@ public final class EntryLog {
 
     private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
 
+    /** Reads the entries that a range had when the reader was created. */
+    public interface RangeReader {
+        /** The supplier reads and verifies the records, so call it on a worker. It throws if they are damaged or have left the log. */
+        CompletableFuture<Supplier<RecordBlock>> prepareRead();
+    }
+
     /** Receives segments. */
     public interface SegmentVisitor {
         /** Returns whether to continue. */
@@ -40,6 +50,7 @@ public final class EntryLog {
     }
 
     private final Storage storage;
+    private final Scheduler scheduler;
     private final ChunkDirectory directory;
     private final long maxChunkBytes;
     private final GroupSync groupSync;
@@ -70,6 +81,7 @@ public final class EntryLog {
         this.storage = environment.storage();
 
         this.maxChunkBytes = maxChunkBytes;
+        scheduler = environment.scheduler();
         groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk, this::raiseSyncedRange);
         directory = new ChunkDirectory(storage, path, groupSync::trackSync);
         SyncedRange storedRange = rangeDirectory == null ? null : new SyncedRange(storage, rangeDirectory);
@@ -219,12 +231,36 @@ public final class EntryLog {
         groupSync.setWrittenIndex(getLastIndex());
     }
 
-    /** Reads the entries of {@code range} once they are in memory. Fails with UNAVAILABLE if the log lacks them by then. */
+    /**
+     * Returns a reader of a range that {@link #findRange} has just returned.
+     */
+    public RangeReader createReader(EntryRange range) {
+        return loadChunk(range.firstIndex()).createReader(range);
+    }
+
+    /** Reads a range that {@link #findRange} has just returned, and passes it to {@code mapper}, on a background worker. */
+    public <T> CompletableFuture<T> readInBackground(EntryRange range, Function<RecordBlock, T> mapper) {
+        return createReader(range)
+                .prepareRead()
+                .thenCompose(reader -> scheduler.runOnWorker(true, () -> mapper.apply(reader.get())));
+    }
+
+    /** Like {@link #readInBackground}, for single entries. Fails with UNAVAILABLE if the log has lost them meanwhile. */
     public CompletableFuture<List<EncodedEntry>> readEntries(EntryRange range) {
-        CompletableFuture<EntryRange> prefetched = new CompletableFuture<>();
-        CompletableFuture<List<EncodedEntry>> entries = prefetched.thenApply(this::readPrefetchedEntries);
-        storage.prefetch(range.path(), range.position(), range.byteCount(), () -> prefetched.complete(range));
-        return entries;
+        return readInBackground(
+                        range,
+                        block -> block.getEntries().stream()
+                                .map(block::copyEntry)
+                                .toList())
+                .thenApply(entries -> {
+                    if (groupSync.isClosed()
+                            || LongStream.range(range.firstIndex(), range.endIndex())
+                                    .anyMatch(index -> findChunkStart(index) == 0)) {
+                        throw new AustralisException(
+                                AustralisException.Code.UNAVAILABLE, "the log no longer has " + range);
+                    }
+                    return entries;
+                });
     }
 
     /** Calls back when all earlier changes are durable. A callback that is already waiting runs once. */
@@ -407,13 +443,16 @@ public final class EntryLog {
             if ((summary == null || summary.mayHaveRowsIn(from, to))
                     && (streams == null || chunk.mayHaveRowsOf(streams))) {
                 List<LogEntry> entries = loadChunk(chunk.getFirstIndex()).getEntries();
+                TimeIndex timeIndex = chunk.getTimeIndex();
                 int minOffset = (int) Math.max(0, minIndex - chunk.getFirstIndex());
                 IntUnaryOperator findPrevious =
                         streams == null ? IntUnaryOperator.identity() : chunk.findOffsets(streams)::previousSetBit;
                 for (int offset = findPrevious.applyAsInt(entries.size() - 1);
                         offset >= minOffset;
                         offset = findPrevious.applyAsInt(offset - 1)) {
-                    if (entries.get(offset) instanceof LogEntry.Segment segment
+                    if (!timeIndex.mayHaveRowsIn(offset, from, to)) {
+                        offset -= offset % TimeIndex.PAGE_ENTRY_COUNT;
+                    } else if (entries.get(offset) instanceof LogEntry.Segment segment
                             && segment.mayHaveRowsIn(from, to)
                             && !visitor.visit(chunk.getFirstIndex() + offset, segment)) {
                         return;
@@ -449,21 +488,43 @@ public final class EntryLog {
         return Timestamps.END;
     }
 
+    /** Like {@link #findRowCountBound}, but at most {@code limit}, and by single entries. It loads their indexes. */
+    public long findExactRowCountBound(long from, long limit, long rowCount) {
+        long bound = Math.min(limit, findRowCountBound(from, rowCount));
+        long passedCount = 0;
+        PriorityQueue<LogEntry.Segment> passedSegments =
+                new PriorityQueue<>((first, second) -> Long.compare(second.rowsEnd(), first.rowsEnd()));
+        for (Chunk chunk : listChunksFrom(from).reversed()) {
+            ChunkSummary summary = chunk.getSummary();
+            if (summary != null && !summary.mayHaveRowsIn(from, bound)) {
+                continue;
+            }
+            List<LogEntry> entries = loadChunk(chunk.getFirstIndex()).getEntries();
+            TimeIndex timeIndex = chunk.getTimeIndex();
+            for (int offset = 0; offset < entries.size(); offset++) {
+                if (!timeIndex.mayHaveRowsIn(offset, from, bound)) {
+                    offset |= TimeIndex.PAGE_ENTRY_COUNT - 1;
+                } else if (entries.get(offset) instanceof LogEntry.Segment segment
+                        && segment.rowCount() > 0
+                        && segment.firstRowTime() >= from
+                        && segment.rowsEnd() < bound) {
+                    passedSegments.add(segment);
+                    passedCount += segment.rowCount();
+                    while (passedCount > rowCount) {
+                        LogEntry.Segment latest = passedSegments.remove();
+                        passedCount -= latest.rowCount();
+                        bound = latest.rowsEnd();
+                    }
+                }
+            }
+        }
+        return bound;
+    }
+
     /** Closes the files. No further callback runs. */
     public void close() {
         groupSync.close();
         chunks.values().forEach(Chunk::unload);
-    }
-
-    private List<EncodedEntry> readPrefetchedEntries(EntryRange range) {
-        if (groupSync.isClosed()
-                || LongStream.range(range.firstIndex(), range.endIndex())
-                        .anyMatch(index -> findChunkStart(index) == 0)) {
-            throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the log no longer has " + range);
-        }
-        return LongStream.range(range.firstIndex(), range.endIndex())
-                .mapToObj(this::readEntry)
-                .toList();
     }
 
     /** Returns the time before which rows are unreadable once a sealed chunk is trimmed. A salvaged successor may state a later one. */

@@ -5,11 +5,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Capacities;
-import org.australis.ingest.log.EncodedEntry;
-import org.australis.ingest.log.EntryLog;
+import org.australis.core.io.Futures;
 import org.australis.ingest.log.EntryRange;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * backup restores their order. See journal/backlog-transfer.md.
  *
  * <p>Invariants: each block is sent once, and one that may be lost fails the round. The blocks that the backup has not
- * synced fit a window, which bounds its memory. The event loop does not wait for the disk to read entries, and
- * one task handles one block, so live segments pass between any two.
+ * synced fit a window, which bounds its memory. Workers read the blocks. One task sends one block, so
+ * live work passes between any two.
  */
 final class BacklogTransfer implements PeerSession.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(BacklogTransfer.class);
@@ -28,7 +26,10 @@ final class BacklogTransfer implements PeerSession.Handler {
     private static final int BLOCKS_PER_CREDIT = 16;
     private static final int HEAP_TO_WINDOW_RATIO = 16;
 
-    private record ReadyBlock(long firstIndex, List<EncodedEntry> entries) {}
+    private static final int MAX_READ_COUNT = 4;
+
+    /** After a block that compression has not shortened, it is tried again after this many. */
+    private static final int UNCOMPRESSED_BLOCK_COUNT = 64;
 
     private final Replica replica;
     private final String backupName;
@@ -39,13 +40,14 @@ final class BacklogTransfer implements PeerSession.Handler {
     private final List<PeerSession> stripes = new ArrayList<>();
 
     private final Deque<EntryRange> unacknowledgedRanges = new ArrayDeque<>();
-    private final Deque<ReadyBlock> readyBlocks = new ArrayDeque<>();
+    private final Deque<EntryBlock> readyBlocks = new ArrayDeque<>();
     private long nextIndex;
     private long endIndex;
     private long unacknowledgedBytes;
     /** The blocks that are being read or are ready. */
     private int unsentBlockCount;
 
+    private int compressionCountdown;
     private int activeStripeCount = 1;
     private int lastStripeIndex;
     private boolean stepScheduled;
@@ -135,13 +137,13 @@ final class BacklogTransfer implements PeerSession.Handler {
     private void runStep() {
         stepScheduled = false;
         boolean hasSent = trySendBlock();
-        if (tryPrefetchBlock() || hasSent) {
+        if (tryReadBlock() || hasSent) {
             scheduleStep();
         }
     }
 
-    private boolean tryPrefetchBlock() {
-        if (nextIndex == endIndex || unacknowledgedBytes >= windowBytes || unsentBlockCount >= BLOCKS_PER_CREDIT) {
+    private boolean tryReadBlock() {
+        if (nextIndex == endIndex || unacknowledgedBytes >= windowBytes || unsentBlockCount >= MAX_READ_COUNT) {
             return false;
         }
         int blockBytes = replica.endpoint.capacities().creditBytes() / BLOCKS_PER_CREDIT;
@@ -150,19 +152,22 @@ final class BacklogTransfer implements PeerSession.Handler {
         unacknowledgedRanges.add(range);
         unacknowledgedBytes += range.byteCount();
         unsentBlockCount++;
-        replica.endpoint.storage().prefetch(range.path(), range.position(), range.byteCount(), () -> {
-            runOrFail(() -> readyBlocks.add(readBlock(range)));
-            scheduleStep();
-        });
+        boolean triesCompression = compressionCountdown-- <= 0;
+        Futures.addCallbacks(
+                replica.store
+                        .getLog()
+                        .readInBackground(
+                                range,
+                                records -> EntryBlock.encodeRecords(range.firstIndex(), records, triesCompression)),
+                block -> {
+                    if (triesCompression) {
+                        compressionCountdown = block.isCompressed() ? 0 : UNCOMPRESSED_BLOCK_COUNT;
+                    }
+                    readyBlocks.add(block);
+                    scheduleStep();
+                },
+                this::failTransfer);
         return true;
-    }
-
-    private ReadyBlock readBlock(EntryRange range) {
-        EntryLog log = replica.store.getLog();
-        List<EncodedEntry> entries = LongStream.range(range.firstIndex(), range.endIndex())
-                .mapToObj(log::readEntry)
-                .toList();
-        return new ReadyBlock(range.firstIndex(), entries);
     }
 
     private boolean trySendBlock() {
@@ -170,9 +175,9 @@ final class BacklogTransfer implements PeerSession.Handler {
             lastStripeIndex = (lastStripeIndex + 1) % activeStripeCount;
             PeerSession stripe = stripes.get(lastStripeIndex);
             if (stripe.isWritable()) {
-                ReadyBlock block = readyBlocks.removeFirst();
+                EntryBlock block = readyBlocks.removeFirst();
                 unsentBlockCount--;
-                stripe.send(new PeerMessage.Block(round, EntryBlock.compress(block.firstIndex(), block.entries())));
+                stripe.send(new PeerMessage.Block(round, block));
                 return true;
             }
         }
@@ -185,7 +190,13 @@ final class BacklogTransfer implements PeerSession.Handler {
                 action.run();
             }
         } catch (AustralisException | UncheckedIOException exception) {
-            LOG.warn("Cannot read the backlog of {}: {}", replica.getEntry().id(), exception.getMessage());
+            failTransfer(exception);
+        }
+    }
+
+    private void failTransfer(RuntimeException error) {
+        if (!closed) {
+            LOG.warn("Cannot read the backlog of {}: {}", replica.getEntry().id(), error.getMessage());
             failureListener.run();
         }
     }

@@ -6,6 +6,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.transport.session.Session;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,9 @@ final class Backup {
     void handleBlock(EntryBlock block) {
         earlyBlocks.put(block.firstIndex(), block);
         for (EntryBlock next = takeNextBlock(); next != null; next = takeNextBlock()) {
-            next.decompress().forEach(entry -> replica.append(entry, null, PartitionView.NO_ORIGIN));
+            RecordBlock records = next.decodeRecords();
+            records.getEntries()
+                    .forEach(entry -> replica.append(records.copyEntry(entry), null, PartitionView.NO_ORIGIN));
             replica.syncLog(acknowledgeTask);
         }
     }

@@ -34,6 +34,12 @@ public record StreamSpan(BitSet streams, long from, long to) {
         return result;
     }
 
+    public boolean containsStreams(BitSet otherStreams) {
+        BitSet remainder = (BitSet) otherStreams.clone();
+        remainder.andNot(streams);
+        return remainder.isEmpty();
+    }
+
     public boolean equalsExtentOf(LogEntry.Segment segment) {
         return from == segment.from() && to == segment.to() && streams.equals(segment.streams());
     }

@@ -4,11 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
@@ -42,7 +44,8 @@ public final class MemberView implements PartitionView {
     private static final long RESULT_IDLE_TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
     private static final int STEP_CACHE_COUNT = 64;
     private static final int STEP_BYTES_PER_ROW = 128;
-    private static final int BACKLOG_READ_BYTES = 8 << 20;
+    private static final int READ_BLOCK_BYTES = 256 << 10;
+    private static final int READ_GROUP_BYTES = 8 << 20;
 
     private record Step(long from, long limit, int maxRowCount) {}
 
@@ -179,7 +182,7 @@ public final class MemberView implements PartitionView {
 
     @Override
     public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to, BitSet excludedStreams) {
-        return readStreamsAsynchronously(excludeStreams(from, to, excludedStreams), true)
+        return readStreamsAsynchronously(excludeStreams(from, to, excludedStreams), true, _ -> true)
                 .thenApply(rows -> () -> concatenateRows(rows.get()));
     }
 
@@ -204,45 +207,41 @@ public final class MemberView implements PartitionView {
 
     @Override
     public CompletableFuture<Supplier<List<StreamRows>>> readStreamsAsynchronously(
-            StreamSpan span, boolean isCommitted) {
+            StreamSpan span, boolean isCommitted, IntPredicate isColumnNeeded) {
         requireRetained(span.from(), span.to());
         SpanCollector collector = new SpanCollector(span, store.getColumns(), stepMemory.createCollector());
         if (!isCommitted) {
             store.readOffers(span, collector);
         }
-        // A truncation replaces this object, and may give the indexes of uncommitted entries to other segments.
-        PartitionState logged = store.getLogged();
-        return readRanges(store.findRanges(span, BACKLOG_READ_BYTES), collector).thenApply(rows -> {
-            if (!isCommitted && !logged.equals(store.getLogged())) {
-                throw new AustralisException(
-                        AustralisException.Code.UNAVAILABLE, "the log was truncated during the read of " + span);
+        List<List<EntryLog.RangeReader>> groups = new ArrayList<>(List.of(new ArrayList<>()));
+        long groupBytes = 0;
+        for (EntryRange range : store.findRanges(span, READ_BLOCK_BYTES)) {
+            if (groupBytes >= READ_GROUP_BYTES) {
+                groups.add(new ArrayList<>());
+                groupBytes = 0;
             }
-            return rows;
-        });
+            groups.getLast().add(store.getLog().createReader(range));
+            groupBytes += range.byteCount();
+        }
+        return readGroups(groups.iterator(), collector, isColumnNeeded);
     }
 
-    /** The entries that overlap a span can be far larger than its rows, so each group of them is sliced before the next is read. */
-    private CompletableFuture<Supplier<List<StreamRows>>> readRanges(List<EntryRange> ranges, SpanCollector collector) {
-        int rangeCount = 0;
-        long byteCount = 0;
-        while (rangeCount < ranges.size() && byteCount < BACKLOG_READ_BYTES) {
-            byteCount += ranges.get(rangeCount++).byteCount();
-        }
-        List<EntryRange> remainingRanges = ranges.subList(rangeCount, ranges.size());
-        return Futures.collectAll(ranges.subList(0, rangeCount).stream()
-                        .map(store.getLog()::readEntries)
+    /** The entries that overlap a span can be far larger than its rows, so each group of them is sliced before the next is prepared. */
+    private CompletableFuture<Supplier<List<StreamRows>>> readGroups(
+            Iterator<List<EntryLog.RangeReader>> groups, SpanCollector collector, IntPredicate isColumnNeeded) {
+        return Futures.collectAll(groups.next().stream()
+                        .map(EntryLog.RangeReader::prepareRead)
                         .toList())
-                .thenCompose(entries -> {
+                .thenCompose(blocks -> {
                     Supplier<List<StreamRows>> slicer = () -> {
-                        entries.forEach(group -> group.forEach(collector::addEntry));
+                        blocks.forEach(block -> collector.addBlock(block.get(), isColumnNeeded));
                         return collector.getRows();
                     };
-                    if (remainingRanges.isEmpty()) {
-                        return CompletableFuture.completedFuture(slicer);
-                    }
-                    return scheduler
-                            .offloadInBackground(slicer)
-                            .thenCompose(_ -> readRanges(remainingRanges, collector));
+                    return groups.hasNext()
+                            ? scheduler
+                                    .offloadInBackground(slicer)
+                                    .thenCompose(_ -> readGroups(groups, collector, isColumnNeeded))
+                            : CompletableFuture.completedFuture(slicer);
                 });
     }
 

@@ -361,11 +361,8 @@ public final class PartitionStore {
     }
 
     long findStepEnd(long from, long limit, int maxRowCount) {
-        long bound = Math.min(
-                limit,
-                Math.min(
-                        log.findRowCountBound(from, maxRowCount),
-                        offers.getLog().findRowCountBound(from, maxRowCount)));
+        long bound = log.findExactRowCountBound(
+                from, Math.min(limit, offers.getLog().findRowCountBound(from, maxRowCount)), maxRowCount);
         List<LogEntry.Segment> segments = new ArrayList<>();
         log.visitSegments(0, from, bound, (_, segment) -> segments.add(segment));
         if (!offers.isEmpty()) {

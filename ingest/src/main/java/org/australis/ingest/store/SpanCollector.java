@@ -1,12 +1,16 @@
 package org.australis.ingest.store;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
+import org.australis.core.schema.TableDefinition;
 import org.australis.ingest.PartitionView;
-import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.state.StreamSpan;
 
 /** Collects the rows of one span of some streams from the segments that overlap it. One thread uses it at a time. */
@@ -22,10 +26,23 @@ final class SpanCollector {
         this.memory = memory;
     }
 
-    void addEntry(EncodedEntry entry) {
-        if (entry.entry() instanceof LogEntry.Segment segment
-                && segment.streams().intersects(span.streams())) {
-            addSegment(segment, entry.decodeRows());
+    /** Adds the segments of a block. Only the values of the columns that pass {@code isNeeded} are defined. */
+    void addBlock(RecordBlock block, IntPredicate isNeeded) {
+        TableDefinition table = columns.getTable();
+        BitSet decodedColumns = new BitSet();
+        IntStream.range(0, table.schema().size()).filter(isNeeded).forEach(decodedColumns::set);
+        decodedColumns.set(table.timeColumn());
+        for (RecordBlock.Entry entry : block.getEntries()) {
+            if (entry.entry() instanceof LogEntry.Segment segment
+                    && segment.mayHaveRowsIn(span.from(), span.to())
+                    && segment.streams().intersects(span.streams())) {
+                int filteredColumn = span.containsStreams(segment.streams()) ? -1 : table.streamColumn();
+                addSegment(
+                        segment,
+                        BatchRanges.readColumns(
+                                block.readRows(entry),
+                                column -> decodedColumns.get(column) || column == filteredColumn));
+            }
         }
     }
 

@@ -225,7 +225,8 @@ final class FetchResponder {
         private CompletableFuture<List<InputMessage.FetchedRows>> readStep(StreamSpan span, boolean isCommitted) {
             BiFunction<StreamSpan, EncodedRows, InputMessage.FetchedRows> messageFactory =
                     (part, rows) -> new InputMessage.FetchedRows(part, isCommitted, rows);
-            return view.readStreamsAsynchronously(span, isCommitted)
+            return view.readStreamsAsynchronously(
+                            span, isCommitted, request.selection().findReadColumns()::get)
                     .thenCompose(rows -> offloadWork(() -> isRead
                             ? List.of(messageFactory.apply(span, encoder.encodeRows(rows.get())))
                             : encoder.encodeSpan(span, rows.get(), messageFactory)));
