@@ -1,7 +1,7 @@
 # Sourced by scripts that need the Python tools. Creates their environment in the git-ignored .build directory, or in
 # $AUSTRALIS_PYTHON_ENVIRONMENT, and puts it on PATH.
 
-python_packages=(hatchling mypy numpy orjson pandas pandas-stubs pip polars pyarrow pytest pytest-timeout pyyaml ruff types-pyyaml urllib3)
+python_packages=(hatchling mypy numpy orjson pandas pandas-stubs pip polars psycopg pyarrow pytest pytest-timeout pyyaml ruff sqlalchemy types-pyyaml urllib3)
 python_environment=${AUSTRALIS_PYTHON_ENVIRONMENT:-$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/.build/python}
 
 if [[ $(cat "$python_environment/australis-packages" 2>/dev/null) != "${python_packages[*]}" ]]; then

@@ -1,19 +1,14 @@
 package org.australis.cli;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
-import org.australis.core.wire.Json;
-import org.australis.protocol.admin.AdminMethods;
-import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -37,6 +32,12 @@ final class SqlCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the results as JSON, as POST /v1/sql does.")
     boolean json;
 
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "How to print rows: table, csv or jsonl. Default: table.")
+    ResultPrinter.Format format = ResultPrinter.Format.TABLE;
+
     /** Where the statements come from. */
     static final class Script {
         @Option(
@@ -56,22 +57,12 @@ final class SqlCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         String sql = script.file == null ? script.text : readScript(script.file);
-        List<StatementResult> results;
+        ResultPrinter printer = new ResultPrinter(
+                json ? ResultPrinter.Format.JSON : format,
+                spec.commandLine().getOut(),
+                spec.commandLine().getErr());
         try (AustralisClient client = cluster.connect("client")) {
-            results = client.executeSql(sql);
-        }
-        PrintWriter output = spec.commandLine().getOut();
-        if (json) {
-            output.println(Json.MAPPER.writeValueAsString(new AdminMethods.SqlResponse(results)));
-            return 0;
-        }
-        for (StatementResult result : results) {
-            if (!result.message().isEmpty()) {
-                output.println(result.message());
-            }
-            if (!result.columns().isEmpty()) {
-                TextTable.printTable(output, result.columns(), result.rows());
-            }
+            printer.runScript(client, sql, _ -> {});
         }
         return 0;
     }

@@ -11,9 +11,11 @@ final class TextTable {
     private TextTable() {}
 
     static void printTable(PrintWriter output, List<String> header, List<List<String>> rows) {
-        List<List<String>> lines =
-                Stream.concat(Stream.of(header), rows.stream()).toList();
-        int[] widths = new int[header.size()];
+        printLines(output, Stream.concat(Stream.of(header), rows.stream()).toList(), new int[header.size()]);
+    }
+
+    /** Prints one part of a table. It raises {@code widths}, which the parts share, to those of {@code lines}. */
+    static void printLines(PrintWriter output, List<List<String>> lines, int[] widths) {
         for (List<String> line : lines) {
             for (int column = 0; column < widths.length; column++) {
                 widths[column] = Math.max(widths[column], line.get(column).length());

@@ -29,6 +29,7 @@ final class TokenCommand {
     enum TokenRole {
         ADMIN,
         READ,
+        READ_TABLES,
         INGEST
     }
 
@@ -37,7 +38,11 @@ final class TokenCommand {
         @Parameters(paramLabel = "NAME", description = "The token's name, which appears in logs and errors.")
         String name = "";
 
-        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "admin, read or ingest.")
+        @Option(
+                names = "--role",
+                required = true,
+                paramLabel = "ROLE",
+                description = "admin, read, read_tables or ingest.")
         TokenRole role = TokenRole.READ;
 
         @Option(

@@ -75,7 +75,7 @@ class ArchitectureTest {
             ingest            : core engine protocol transport catalog ingest
             dataflow          : core engine protocol transport catalog ingest dataflow-exchange dataflow
             node              : core engine sql protocol transport catalog ingest dataflow-exchange dataflow node
-            server            : core protocol transport runtime client catalog ingest dataflow node server
+            server            : core engine sql protocol transport runtime client catalog ingest dataflow-exchange dataflow node server
             connectors        : core engine sql protocol runtime client connectors
             lab               : core engine sql protocol runtime client lab
             cli               : core engine sql protocol runtime client server connectors lab simulation cli

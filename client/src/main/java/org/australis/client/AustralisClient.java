@@ -27,6 +27,7 @@ import org.australis.runtime.security.SecretFiles;
 import org.australis.transport.Endpoint;
 import org.australis.transport.Endpoints;
 import org.australis.transport.SubscriberMemory;
+import org.australis.transport.session.Session;
 
 /**
  * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until
@@ -84,7 +85,27 @@ public final class AustralisClient implements AutoCloseable {
         return new AustralisClient(new ClientLoop(process), endpoint, false);
     }
 
-    /** Runs statements in order, up to the first error. After UNAVAILABLE, any prefix may have taken effect. */
+    /** Starts one SELECT or DESCRIBE, and waits until a node has checked it. */
+    public SelectResult select(String sql) {
+        if (sql.length() > Session.MAX_CLIENT_MESSAGE_BYTES / 4) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a SELECT has at most " + Session.MAX_CLIENT_MESSAGE_BYTES / 4 + " characters");
+        }
+        String node = loop.call(admin::selectNode);
+        SelectResult result = new SelectResult(loop, openResources::remove);
+        openResources.put(result, result::close);
+        result.start(endpoint, node, sql);
+        try {
+            var _ = result.getSchema();
+        } catch (AustralisException error) {
+            result.close();
+            throw error;
+        }
+        return result;
+    }
+
+    /** Runs statements other than SELECT in order, up to the first error. After UNAVAILABLE, any prefix may have taken effect. */
     public List<StatementResult> executeSql(String sql) {
         return loop.call(() -> admin.executeSql(sql)).results();
     }

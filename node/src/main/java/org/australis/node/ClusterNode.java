@@ -2,6 +2,7 @@ package org.australis.node;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -31,6 +32,7 @@ import org.australis.node.admin.QueryRecoverer;
 import org.australis.node.admin.RecordRecomputer;
 import org.australis.node.admin.StatusService;
 import org.australis.node.admin.VersionCleaner;
+import org.australis.node.select.StoredData;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.LinkStatistics;
@@ -47,6 +49,7 @@ public final class ClusterNode {
     private final TokenService tokens;
     private final IngestService ingest;
     private final FragmentHost fragments;
+    private @Nullable StoredData storedData;
 
     /** Creates a node that reports no heap use, which keeps a simulation deterministic. */
     public ClusterNode(Endpoint endpoint) {
@@ -92,6 +95,7 @@ public final class ClusterNode {
                 heapUsedBytes,
                 () -> describeCatalogProblem(voter));
         status.start();
+        storedData = new StoredData(endpoint, catalog, status::fetchFragmentStatuses);
         new AdminService(endpoint, catalog, streams, status::fetchFragmentStatuses).start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {
@@ -133,6 +137,11 @@ public final class ClusterNode {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    /** Call it after {@link #start}. */
+    public StoredData getStoredData() {
+        return Objects.requireNonNull(storedData);
     }
 
     public IngestService getIngestService() {

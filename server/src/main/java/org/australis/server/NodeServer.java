@@ -17,8 +17,11 @@ import org.australis.runtime.security.TlsContext;
 import org.australis.server.api.ApiRouter;
 import org.australis.server.api.LocalNode;
 import org.australis.server.http.HttpServer;
+import org.australis.server.select.SelectService;
+import org.australis.server.select.SelectSession;
 import org.australis.transport.Endpoint;
 import org.australis.transport.Endpoints;
+import org.australis.transport.session.Service;
 import org.jspecify.annotations.Nullable;
 
 /** A running node: the cluster's services on the real environment, and the HTTP API. */
@@ -27,6 +30,7 @@ public final class NodeServer implements AutoCloseable {
     private final ProcessEnvironment process;
     private final AustralisClient client;
     private final Endpoint endpoint;
+    private final SelectService selects;
     private final ApiRouter router;
     private final HttpServer httpServer;
     private final AdminTokenReloader adminTokenReloader;
@@ -51,7 +55,11 @@ public final class NodeServer implements AutoCloseable {
         client = AustralisClient.attach(process, endpoint);
         NodeMetrics metrics = new NodeMetrics(process, clusterNode);
 
-        router = new ApiRouter(client, new LocalNode(process, endpoint, clusterNode, client), metrics::formatMetrics);
+        selects = new SelectService(process, endpoint, clusterNode.getStoredData());
+        process.execute(() ->
+                endpoint.messenger().listen(Service.SELECT, session -> new SelectSession(process, selects, session)));
+        LocalNode localNode = new LocalNode(process, endpoint, clusterNode, client, selects);
+        router = new ApiRouter(client, localNode, metrics::formatMetrics);
         httpServer = HttpServer.start(
                 ListenAddresses.selectAddress(httpAddress.getHostString(), httpAddress.getPort(), tls != null),
                 tls,
@@ -90,6 +98,7 @@ public final class NodeServer implements AutoCloseable {
     @Override
     public void close() {
         adminTokenReloader.close();
+        selects.close();
         client.close();
         httpServer.close();
         process.close();
@@ -101,6 +110,10 @@ public final class NodeServer implements AutoCloseable {
 
     Endpoint getEndpoint() {
         return endpoint;
+    }
+
+    SelectService getSelectService() {
+        return selects;
     }
 
     ApiRouter getRouter() {

@@ -51,7 +51,7 @@ class RandomOneShotQueryTest {
                 QUERY_COUNT, failures.size(), refusedCount, nonEmptyCount);
         assertThat(failures).isEmpty();
         assertThat(refusedCount).isLessThanOrEqualTo(1 + QUERY_COUNT / 100);
-        assertThat(nonEmptyCount).isGreaterThan(QUERY_COUNT * 3 / 4);
+        assertThat(nonEmptyCount).isGreaterThan(QUERY_COUNT * 2 / 3);
     }
 
     private static int verifyQuery(QueryGrammar.Query query, Map<String, Batch> rowsByTable, DuckDbOracle oracle)

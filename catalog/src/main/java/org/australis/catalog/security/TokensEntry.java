@@ -88,8 +88,8 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
         if (!BearerToken.isValidHash(token.tokenHash())) {
             throw AustralisException.invalid("the token hash is not 64 hexadecimal digits");
         }
-        if (token.role() != Role.ADMIN && token.role() != Role.READ && token.role() != Role.INGEST) {
-            throw AustralisException.invalid("the role of a token is admin, read or ingest");
+        if (!List.of(Role.ADMIN, Role.READ, Role.READ_TABLES, Role.INGEST).contains(token.role())) {
+            throw AustralisException.invalid("the role of a token is admin, read, read_tables or ingest");
         }
         if (token.role() != Role.INGEST && !token.sites().isEmpty()) {
             throw AustralisException.invalid("only an ingest token has sites, but the role is "

@@ -171,7 +171,7 @@ public final class AdminClient {
     }
 
     /** Returns the first node to answer a ping, and prefers it from then on. */
-    private CompletableFuture<String> selectNode() {
+    public CompletableFuture<String> selectNode() {
         return HedgedCall.start(
                         endpoint.scheduler(),
                         List.copyOf(nodeNames),

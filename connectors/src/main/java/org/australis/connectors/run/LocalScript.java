@@ -55,6 +55,9 @@ public final class LocalScript {
 
     private void applyStatement(Statement statement) {
         switch (statement) {
+            case Statement.Select select ->
+                throw select.position()
+                        .createError("run writes one result for each named query; write CREATE QUERY name AS SELECT");
             case Statement.CreateTable table -> catalog.addTable(table);
             case Statement.CreateStream stream -> addStream(stream);
             case Statement.CreateView view -> {

@@ -33,6 +33,7 @@ import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.security.Permission;
 import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.Role;
 import org.australis.sql.statement.Statement;
@@ -125,6 +126,7 @@ public final class AdminService {
 
     private CompletableFuture<SqlResponse> executeSql(SqlRequest request, ScriptGuard guard) {
         return parseScript(request)
+                .thenApply(statements -> requirePermitted(statements, guard.getTokenHash()))
                 .thenCompose(statements -> statements.stream().noneMatch(ScriptRunner::needsCoordinator)
                         ? scriptRunner.runScript(statements, guard)
                         : selectCoordinator().thenCompose(coordinator -> {
@@ -140,6 +142,23 @@ public final class AdminService {
                                             request.knownVersions(),
                                             guard.getCallerCheck());
                         }));
+    }
+
+    private List<Statement> requirePermitted(List<Statement> statements, String tokenHash) {
+        for (Statement statement : statements) {
+            if (statement instanceof Statement.Select) {
+                throw statement
+                        .position()
+                        .createError("a SELECT streams its result; call select instead of executeSql");
+            }
+            if (!tokenHash.isEmpty() && !ScriptRunner.isReadOnly(statement)) {
+                endpoint.authenticator().requireValidToken(tokenHash);
+                endpoint.authenticator()
+                        .getPrincipalByHash(tokenHash)
+                        .requirePermission(Permission.ADMIN, "the statement at " + statement.position());
+            }
+        }
+        return statements;
     }
 
     private CompletableFuture<List<Statement>> parseScript(SqlRequest request) {

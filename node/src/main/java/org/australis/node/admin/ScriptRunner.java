@@ -233,7 +233,7 @@ final class ScriptRunner {
                                 && drop.name().equals(create.name()));
     }
 
-    private static boolean isReadOnly(Statement statement) {
+    static boolean isReadOnly(Statement statement) {
         return statement instanceof Statement.Show
                 || statement instanceof Statement.ExplainQuery
                 || statement instanceof Statement.ExplainSelect;

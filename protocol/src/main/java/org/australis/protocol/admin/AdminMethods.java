@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The client-facing calls. Every node serves all of them. */
 public final class AdminMethods {
+    /** A statement other than SHOW and EXPLAIN needs the permission ADMIN. */
     public static final RpcMethod<SqlRequest, SqlResponse> EXECUTE_SQL =
-            new RpcMethod<>("execute_sql", SqlRequest.class, SqlResponse.class, Permission.ADMIN);
+            new RpcMethod<>("execute_sql", SqlRequest.class, SqlResponse.class, Permission.READ);
     /** Answered from the node's copy of the catalog, so it works during a split. */
     public static final RpcMethod<NameRequest, TableDescription> DESCRIBE_TABLE =
             new RpcMethod<>("describe_table", NameRequest.class, TableDescription.class, Permission.INGEST);
@@ -39,7 +40,7 @@ public final class AdminMethods {
             new RpcMethod<>("get_status", NameRequest.class, ClusterStatus.class, Permission.STATUS);
 
     public static final RpcMethod<OutcomeRequest, ScriptOutcome> GET_SCRIPT_OUTCOME =
-            new RpcMethod<>("get_script_outcome", OutcomeRequest.class, ScriptOutcome.class, Permission.ADMIN);
+            new RpcMethod<>("get_script_outcome", OutcomeRequest.class, ScriptOutcome.class, Permission.READ);
 
     public static final RpcMethod<Ping, PingResponse> PING =
             new RpcMethod<>("ping", Ping.class, PingResponse.class, Permission.STATUS);

@@ -7,6 +7,8 @@ public enum Permission {
     /** Reading the status of the cluster, which holds no rows. */
     STATUS,
     READ,
+    /** Selecting from tables and reference tables. */
+    READ_TABLES,
     INGEST,
     ADMIN,
     /** The traffic between nodes, which no token permits. */

@@ -8,13 +8,16 @@ public enum Role {
     READ,
     INGEST,
     ADMIN,
-    NODE;
+    NODE,
+    /** As {@link #READ}, and the rows of tables. */
+    READ_TABLES;
 
     public boolean hasPermission(Permission permission) {
         return switch (permission) {
             case PUBLIC -> true;
             case STATUS -> this != ANONYMOUS;
-            case READ -> this == READ || hasPermission(Permission.ADMIN);
+            case READ -> this == READ || hasPermission(Permission.READ_TABLES);
+            case READ_TABLES -> this == READ_TABLES || hasPermission(Permission.ADMIN);
             case INGEST -> this == INGEST || hasPermission(Permission.ADMIN);
             case ADMIN -> this == ADMIN || this == NODE;
             case INTERNAL -> this == NODE;

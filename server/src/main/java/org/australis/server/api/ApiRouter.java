@@ -74,13 +74,13 @@ public final class ApiRouter implements HttpHandler {
                 new Route(
                         "GET",
                         "/v1/catalog",
-                        Permission.ADMIN,
+                        Permission.READ,
                         Set.of(),
                         (exchange, _) -> exchange.respondWithJson(Map.of("version", node.fetchCatalogVersion()))),
                 new Route(
                         "POST",
                         "/v1/sql",
-                        Permission.ADMIN,
+                        Permission.READ,
                         Set.of("catalog_version", "stream_version"),
                         (exchange, _) -> executeSql(exchange)),
                 new Route(
@@ -175,7 +175,11 @@ public final class ApiRouter implements HttpHandler {
                         parseVersion(exchange, "catalog_version", "GET /v1/catalog"),
                         KnownVersions.UNKNOWN_CATALOG_VERSION),
                 parseVersion(exchange, "stream_version", "the refusal of this script"));
-        exchange.respondWithJson(node.runAsPrincipal(exchange, admin -> admin.executeSql(sql, versions)));
+        new SqlHandler(
+                        exchange,
+                        node.selects(),
+                        script -> node.runAsPrincipal(exchange, admin -> admin.executeSql(script, versions)))
+                .executeScript(sql);
     }
 
     private static @Nullable Long parseVersion(HttpExchange exchange, String parameter, String origin) {

@@ -19,12 +19,17 @@ import org.australis.node.ClusterNode;
 import org.australis.protocol.security.Principal;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.server.http.HttpExchange;
+import org.australis.server.select.SelectService;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.CallerCheck;
 
 /** What the HTTP API asks of its own node. Each method blocks until the event loop has answered. */
 public record LocalNode(
-        ProcessEnvironment process, Endpoint endpoint, ClusterNode clusterNode, AustralisClient client) {
+        ProcessEnvironment process,
+        Endpoint endpoint,
+        ClusterNode clusterNode,
+        AustralisClient client,
+        SelectService selects) {
     private static final long HEALTH_TIMEOUT_SECONDS = 2;
 
     TableDefinition getTableDefinition(String table) {

@@ -75,6 +75,9 @@ public sealed interface Statement {
     /** EXPLAIN of a SELECT or of a CREATE QUERY. It creates nothing. */
     record ExplainSelect(Position position, QueryOptions options, SqlText select) implements Statement {}
 
+    /** A SELECT that runs once, or DESCRIBE. */
+    record Select(Position position, SqlText select) implements Statement {}
+
     /** SHOW. */
     record Show(Position position, ShowTarget target) implements Statement {}
 

@@ -93,11 +93,14 @@ public final class StatementParser {
         if (cursor.acceptTokens("SHOW")) {
             return new Statement.Show(position, parseKeyword(Statement.ShowTarget.values()));
         }
-        if (isAtSelect()) {
-            throw position.createError(
-                    "a SELECT runs continuously and needs a name: write CREATE QUERY name AS SELECT");
+        if (beginsOneShotStatement(cursor.peekToken())) {
+            return new Statement.Select(position, cursor.readText("SELECT", false));
         }
-        throw cursor.createSyntaxError("CREATE, ALTER, DROP, EXPLAIN or SHOW");
+        throw cursor.createSyntaxError("SELECT, CREATE, ALTER, DROP, EXPLAIN or SHOW");
+    }
+
+    public static boolean beginsOneShotStatement(Token first) {
+        return Stream.of("SELECT", "WITH", "(", "VALUES", "DESCRIBE").anyMatch(first::matches);
     }
 
     private Statement parseCreate(Position position) {

@@ -120,8 +120,7 @@ class StatementParserTest {
     /** A caret marks the position that the error must name. */
     @ParameterizedTest
     @CsvSource(delimiterString = "==>", quoteCharacter = '~', textBlock = """
-            ^INSERT INTO t VALUES (1) ==> expected CREATE, ALTER, DROP, EXPLAIN or SHOW, but found 'INSERT'
-            ^SELECT 1 ==> CREATE QUERY name AS SELECT
+            ^INSERT INTO t VALUES (1) ==> expected SELECT, CREATE, ALTER, DROP, EXPLAIN or SHOW, but found 'INSERT'
             CREATE TABLE t (ts TIMESTAMP, PRIMARY KEY (^k)) ==> is not a column
             CREATE TABLE t (ts TIMESTAMP, k INT, PRIMARY KEY (k, ^ts) NOT ENFORCED) ==> remove it from the PRIMARY KEY
             CREATE TABLE t (ts TIMESTAMP, k INT PRIMARY KEY, j INT ^PRIMARY KEY) ==> already has a PRIMARY KEY

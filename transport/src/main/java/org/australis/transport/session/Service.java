@@ -21,7 +21,9 @@ public enum Service {
     /** One replay job, which any node runs for the node of a head. */
     REPLAY,
     /** The tentative lanes of a head or stage, for the stage that consumes them. */
-    LANES;
+    LANES,
+    /** One SELECT that runs once. The node checks the role for each table that it reads. */
+    SELECT(Permission.READ);
 
     private final Permission permission;
 
@@ -40,6 +42,11 @@ public enum Service {
 
     /** Returns whether a node's answer can hold all rows of one timestamp, which only a memory quota bounds. */
     boolean carriesSegments() {
-        return this == FEED || this == REPLICA_RECOVERY || this == INPUT || this == LANES || this == REPLAY;
+        return this == FEED
+                || this == REPLICA_RECOVERY
+                || this == INPUT
+                || this == LANES
+                || this == REPLAY
+                || this == SELECT;
     }
 }

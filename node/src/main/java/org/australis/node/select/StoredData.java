@@ -1,0 +1,113 @@
+package org.australis.node.select;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.CatalogState;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.placement.ScanMembers;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Span;
+import org.australis.dataflow.input.committed.CommittedInput;
+import org.australis.dataflow.input.committed.CommittedReader;
+import org.australis.ingest.streams.PartitionCaller;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.HedgedCall;
+
+/** A node's access to the committed input and the stable records of the cluster. Only the event loop may call it. */
+public final class StoredData {
+    private final Endpoint endpoint;
+    private final ReplicatedCatalog catalog;
+    private final Function<String, CompletableFuture<List<ClusterStatus.FragmentStatus>>> statusFetcher;
+    private final CommittedInput committedInput;
+
+    /** {@code isConfirmed} is whether the leader has confirmed that {@code snapshot} has all earlier changes. */
+    public record CatalogRead(CatalogSnapshot snapshot, boolean isConfirmed) {}
+
+    public StoredData(
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            Function<String, CompletableFuture<List<ClusterStatus.FragmentStatus>>> statusFetcher) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.statusFetcher = statusFetcher;
+        committedInput = new CommittedInput(endpoint, (id, seed) -> {
+            PartitionEntry partition = catalog.getSnapshot().find(PartitionEntry.KIND, id.toString());
+            return partition == null ? List.of() : ScanMembers.listByPreference(endpoint.config(), partition, seed);
+        });
+    }
+
+    public CompletableFuture<CatalogRead> readCatalog() {
+        long requestNanos = endpoint.monotonicNanos();
+        return catalog.trySynchronize()
+                .thenApply(snapshot -> new CatalogRead(snapshot, catalog.isSynchronizedSince(requestNanos)));
+    }
+
+    /** Fails with UNAVAILABLE if no leader answers. */
+    public CompletableFuture<CatalogState> readConfirmedCatalog() {
+        return catalog.readCommittedState(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS);
+    }
+
+    /** Fails with UNAVAILABLE if no member answers. */
+    public CompletableFuture<List<ClusterStatus.StreamStatus>> fetchStreamStatuses(PartitionEntry partition) {
+        return new PartitionCaller(endpoint, catalog)
+                .describePartitions(
+                        List.of(partition), true, endpoint.timeouts().sessionTimeoutNanos())
+                .thenApply(descriptions -> {
+                    if (descriptions.isEmpty()) {
+                        throw new AustralisException(
+                                AustralisException.Code.UNAVAILABLE,
+                                "the rows of table " + partition.id().table() + " in region "
+                                        + partition.id().region() + " are unreachable: none of the nodes "
+                                        + partition.members() + " answers");
+                    }
+                    return descriptions.getFirst().streams();
+                });
+    }
+
+    /** Completes with whether any node of {@code region} answers. */
+    public CompletableFuture<Boolean> probeRegion(String region) {
+        long timeoutNanos = endpoint.timeouts().sessionTimeoutNanos();
+        List<String> nodes = endpoint.config().listNodeNames(region).stream()
+                .sorted(Comparator.comparing(node -> !endpoint.messenger().isResponsive(node)))
+                .toList();
+        return nodes.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : HedgedCall.start(
+                                endpoint.scheduler(),
+                                nodes,
+                                endpoint.timeouts().failureTimeoutNanos(),
+                                timeoutNanos,
+                                node -> endpoint.rpc()
+                                        .call(node, AdminMethods.PING, new AdminMethods.Ping(), timeoutNanos))
+                        .handle((_, error) -> error == null);
+    }
+
+    /** Returns the status of each replica of a version's record that answers. */
+    public CompletableFuture<List<ClusterStatus.FragmentStatus>> fetchRecordStatuses(QueryEntry version) {
+        return Futures.collectAll(version.listOutputNodes().stream()
+                        .map(node -> statusFetcher.apply(node).exceptionally(_ -> List.of()))
+                        .toList())
+                .thenApply(statuses -> statuses.stream()
+                        .flatMap(List::stream)
+                        .filter(status -> status.queryId() == version.id()
+                                && status.stage() == version.stages().size() - 1)
+                        .toList());
+    }
+
+    public CommittedReader openTable(List<CommittedInput.Source> sources) {
+        return committedInput.openReader(sources);
+    }
+
+    /** {@code versions} is oldest first. */
+    public RecordReader openRecord(List<QueryEntry> versions, Span span) {
+        return new RecordReader(endpoint, versions, span);
+    }
+}

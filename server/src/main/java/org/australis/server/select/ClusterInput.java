@@ -1,0 +1,349 @@
+package org.australis.server.select;
+
+import com.tngtech.archunit.library.dependencies.Slice;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.Column;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.input.committed.CommittedInput;
+import org.australis.dataflow.input.committed.CommittedReader;
+import org.australis.engine.StreamMatcher;
+import org.australis.engine.plan.Expression;
+import org.australis.node.select.RecordReader;
+import org.australis.node.select.StoredData;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.runtime.ProcessEnvironment;
+import org.australis.sql.catalog.RecordTable;
+import org.australis.sql.oneshot.SelectInput;
+import org.jspecify.annotations.Nullable;
+
+/** The input of one SELECT on a cluster. It asks each partition and replica for its progress once, and decodes rows on the calling thread. */
+final class ClusterInput implements SelectInput {
+    private static final long RECORD_SLICE_BYTES = 256 << 10;
+
+    private final ProcessEnvironment process;
+    private final StoredData storedData;
+    private final StoredData.CatalogRead catalogRead;
+    private final CatalogSnapshot snapshot;
+    private final SelectCatalog catalog;
+    private final SelectCursor cursor;
+    private final Runnable admission;
+    private final Map<PartitionId, CompletableFuture<List<StreamStatus>>> partitionStatuses = new HashMap<>();
+    private final Map<String, CompletableFuture<Boolean>> regionProbes = new HashMap<>();
+    private final Map<Long, CompletableFuture<List<FragmentStatus>>> versionStatuses = new HashMap<>();
+    private final Map<StreamFilter, List<ReadStream>> streamsByFilter = new HashMap<>();
+    private final Map<String, Batch> referenceTables = new HashMap<>();
+
+    private record StreamFilter(String table, @Nullable Expression predicate) {}
+
+    private record ReadStream(TableEntry.Stream definition, StreamStatus status) {}
+
+    /** {@code admission} blocks until the SELECT may read. */
+    ClusterInput(
+            ProcessEnvironment process,
+            StoredData storedData,
+            StoredData.CatalogRead catalogRead,
+            SelectCatalog catalog,
+            SelectCursor cursor,
+            Runnable admission) {
+        this.process = process;
+        this.storedData = storedData;
+        this.catalogRead = catalogRead;
+        snapshot = catalogRead.snapshot();
+        this.catalog = catalog;
+        this.cursor = cursor;
+        this.admission = admission;
+    }
+
+    @Override
+    public Batch readReferenceTable(String name) {
+        return referenceTables.computeIfAbsent(name, _ -> {
+            if (snapshot.find(TableEntry.KIND, name) == null) {
+                return SystemTables.readRows(name, catalog);
+            }
+            ReferenceTableEntry entry = snapshot.find(ReferenceTableEntry.KIND, name);
+            if (entry == null) {
+                throw new AustralisException(
+                        AustralisException.Code.NOT_FOUND, "reference table " + name + " is not loaded");
+            }
+            admission.run();
+            return BatchCodec.decode(entry.batch());
+        });
+    }
+
+    @Override
+    public Extent getExtent(Request request) {
+        admission.run();
+        String queryName = RecordTable.findQueryName(request.table().name());
+        return queryName == null
+                ? getTableExtent(request)
+                : getRecordExtent(snapshot.get(QueryEntry.KIND, queryName), request.span());
+    }
+
+    @Override
+    public SelectInput.Reader openReader(Request request) {
+        String queryName = RecordTable.findQueryName(request.table().name());
+        return queryName == null ? openTable(request) : openRecord(snapshot.get(QueryEntry.KIND, queryName), request);
+    }
+
+    private Extent getTableExtent(Request request) {
+        List<StreamStatus> streams =
+                listStreams(request).stream().map(ReadStream::status).toList();
+        streams.forEach(stream -> requireReadable(stream, request.span()));
+        long rowsEnd = streams.stream().mapToLong(StreamStatus::rowsEnd).reduce(Timestamps.BEGINNING, Math::max);
+        long retainedFrom = TrimLimitEntry.findLimit(snapshot, request.table().name());
+        StreamStatus slowest = streams.stream()
+                .filter(ClusterInput::isActive)
+                .min(Comparator.comparingLong(StreamStatus::committedFrontier))
+                .orElse(null);
+        if (slowest != null) {
+            return new Extent(
+                    retainedFrom,
+                    slowest.committedFrontier(),
+                    Math.min(rowsEnd, slowest.committedFrontier()),
+                    "the boundary of stream '" + slowest.name() + "'");
+        }
+        // As a continuous query does, a SELECT does not wait for a paused stream.
+        OptionalLong pausedFrontier = streams.stream()
+                .mapToLong(StreamStatus::committedFrontier)
+                .filter(frontier -> frontier != Timestamps.END)
+                .max();
+        return pausedFrontier.isPresent()
+                ? new Extent(
+                        retainedFrom,
+                        Math.max(pausedFrontier.getAsLong(), rowsEnd),
+                        rowsEnd,
+                        "its open streams are paused")
+                : new Extent(retainedFrom, Timestamps.END, rowsEnd, "");
+    }
+
+    private static boolean isActive(StreamStatus stream) {
+        return !stream.state().equals("paused") && stream.committedFrontier() != Timestamps.END;
+    }
+
+    private void requireReadable(StreamStatus stream, Span span) {
+        if (span.to() <= stream.committedFrontier()) {
+            return;
+        }
+        String subject = "stream '" + stream.name() + "' of table " + stream.table();
+        if (!stream.laterSpans().isEmpty()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    subject + " has the hole " + stream.listHoles().getFirst()
+                            + "; fill or abandon it, or select other streams or earlier times");
+        }
+        if (isActive(stream) && !cursor.await(probeRegion(stream.region()))) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "region " + stream.region() + " is unreachable, so " + subject + " is known only up to "
+                            + Timestamps.format(stream.committedFrontier())
+                            + "; select other streams or earlier times");
+        }
+    }
+
+    private CompletableFuture<Boolean> probeRegion(String region) {
+        return regionProbes.computeIfAbsent(region, _ -> process.submit(() -> storedData.probeRegion(region)));
+    }
+
+    private List<ReadStream> listStreams(Request request) {
+        return streamsByFilter.computeIfAbsent(
+                new StreamFilter(request.table().name(), request.streamPredicate()), filter -> {
+                    StreamMatcher matcher = StreamMatcher.compile(request.table(), filter.predicate());
+                    List<TableEntry.Stream> streams = getCurrentTable(filter.table()).streams().stream()
+                            .filter(stream -> matcher.matches(stream.name(), stream.site()))
+                            .toList();
+                    List<CompletableFuture<List<StreamStatus>>> answers = streams.stream()
+                            .map(TableEntry.Stream::region)
+                            .distinct()
+                            .map(region -> fetchStatuses(new PartitionId(filter.table(), region)))
+                            .toList();
+                    Map<List<String>, StreamStatus> statuses = new HashMap<>();
+                    answers.forEach(answer -> cursor.await(answer)
+                            .forEach(status -> statuses.put(List.of(status.region(), status.name()), status)));
+                    return streams.stream()
+                            .map(stream -> {
+                                StreamStatus status = statuses.get(List.of(stream.region(), stream.name()));
+                                if (status == null) {
+                                    throw new AustralisException(
+                                            AustralisException.Code.UNAVAILABLE,
+                                            "stream '" + stream.name() + "' of table " + filter.table()
+                                                    + " is not ready yet");
+                                }
+                                return new ReadStream(stream, status);
+                            })
+                            .toList();
+                });
+    }
+
+    private CompletableFuture<List<StreamStatus>> fetchStatuses(PartitionId id) {
+        var _ = probeRegion(id.region());
+        PartitionEntry partition = snapshot.get(PartitionEntry.KIND, id.toString());
+        return partitionStatuses.computeIfAbsent(
+                id, _ -> process.submit(() -> storedData.fetchStreamStatuses(partition)));
+    }
+
+    /** A stale copy of the catalog could lack streams. */
+    private TableEntry getCurrentTable(String name) {
+        TableEntry table = snapshot.get(TableEntry.KIND, name);
+        if (!catalogRead.isConfirmed()
+                && !table.equals(cursor.await(Futures.prefixError(
+                                process.submit(storedData::readConfirmedCatalog),
+                                "cannot list the streams of table " + name))
+                        .find(TableEntry.KIND, name))) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "table " + name + " has changed during the SELECT; send it again");
+        }
+        return table;
+    }
+
+    private SelectInput.Reader openTable(Request request) {
+        Span span = request.span();
+        Map<Map.Entry<String, Long>, List<TableEntry.Stream>> streamsBySource = new LinkedHashMap<>();
+        for (ReadStream stream : listStreams(request)) {
+            long end = Math.min(span.to(), stream.status().committedFrontier());
+            if (span.from() < end) {
+                streamsBySource
+                        .computeIfAbsent(Map.entry(stream.definition().region(), end), _ -> new ArrayList<>())
+                        .add(stream.definition());
+            }
+        }
+        List<CommittedInput.Source> sources = new ArrayList<>();
+        streamsBySource.forEach((key, streams) -> sources.add(new CommittedInput.Source(
+                new PartitionId(request.table().name(), key.getKey()),
+                streams,
+                request.selection(),
+                new Span(span.from(), key.getValue()))));
+        CommittedReader reader =
+                process.compute(() -> storedData.openTable(sources)).join();
+        return new SelectInput.Reader() {
+            @Override
+            public Slice readSlice() {
+                CommittedReader.Step step = cursor.await(process.submit(reader::readStep));
+                Batch rows = Batch.concatenate(step.rowsBySource().stream()
+                        .map(source -> source.decoder().get())
+                        .toList());
+                boolean isLast =
+                        sources.stream().allMatch(source -> source.span().to() <= step.to());
+                return new Slice(
+                        isLast ? span.to() : step.to(),
+                        request.selection().restoreColumns(rows, request.table().schema()));
+            }
+
+            @Override
+            public void close() {
+                process.execute(reader::close);
+            }
+        };
+    }
+
+    private Extent getRecordExtent(QueryEntry query, Span span) {
+        List<QueryEntry> versions = query.listVersions(snapshot);
+        List<CompletableFuture<List<FragmentStatus>>> answers = versions.stream()
+                .map(version -> versionStatuses.computeIfAbsent(
+                        version.id(), _ -> process.submit(() -> storedData.fetchRecordStatuses(version))))
+                .toList();
+        boolean hasExpiredVersion =
+                QueryIdentityEntry.resolveIdentity(snapshot, query).firstId()
+                        != versions.getFirst().id();
+        long retainedFrom = hasExpiredVersion ? versions.getFirst().computeRecordStart() : Timestamps.BEGINNING;
+        long frontier = Timestamps.END;
+        String cause = "";
+        for (int index = 0; index < versions.size() && frontier == Timestamps.END; index++) {
+            QueryEntry version = versions.get(index);
+            long start = version.computeRecordStart();
+            if (version.hasEmptySpan() || version.span().to() <= span.from() || span.to() <= start) {
+                continue;
+            }
+            List<FragmentStatus> replicas = cursor.await(answers.get(index));
+            if (replicas.isEmpty()) {
+                throw new AustralisException(
+                        AustralisException.Code.UNAVAILABLE,
+                        "the record of " + query.name() + " is unreachable: none of its replicas "
+                                + version.listOutputNodes() + " answers");
+            }
+            long trimmedEnd = replicas.stream()
+                    .mapToLong(FragmentStatus::retainedFrom)
+                    .min()
+                    .orElseThrow();
+            retainedFrom = trimmedEnd > start ? trimmedEnd : retainedFrom;
+            long stableEnd =
+                    replicas.stream().mapToLong(FragmentStatus::stableFrontier).reduce(start, Math::max);
+            if (stableEnd < version.span().to()) {
+                frontier = stableEnd;
+                cause = version.dropped()
+                        ? "the query is dropped"
+                        : replicas.stream().allMatch(FragmentStatus::hasStopped)
+                                ? "the query has failed"
+                                : "its stable frontier";
+            }
+        }
+        // No node knows the time of a finished record's last row.
+        long rowsEnd = frontier != Timestamps.END
+                ? frontier
+                : process.getEnvironment().clock().wallNanos();
+        return new Extent(retainedFrom, frontier, rowsEnd, cause);
+    }
+
+    private SelectInput.Reader openRecord(QueryEntry query, Request request) {
+        List<QueryEntry> versions = query.listVersions(snapshot);
+        RecordReader reader = process.compute(() -> storedData.openRecord(versions, request.span()))
+                .join();
+        return new SelectInput.Reader() {
+            private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+            private long stepEnd;
+
+            @Override
+            public Slice readSlice() {
+                if (segments.isEmpty()) {
+                    RecordReader.Step step = cursor.await(process.submit(reader::readStep));
+                    segments.addAll(step.segments());
+                    stepEnd = step.to();
+                }
+                List<Batch> parts = new ArrayList<>();
+                for (long byteCount = 0; byteCount < RECORD_SLICE_BYTES && !segments.isEmpty(); ) {
+                    for (Batch rows : segments.remove().decodeParts()) {
+                        Column[] columns = Arrays.copyOf(rows.columns(), rows.columns().length + 1);
+                        columns[columns.length - 1] = new Column.Longs(rows.times(), null);
+                        parts.add(request.selection().selectRows(new Batch(rows.rowCount(), rows.times(), columns)));
+                        byteCount += parts.getLast().estimateBytes();
+                    }
+                }
+                return new Slice(
+                        segments.isEmpty() ? stepEnd : segments.getFirst().from(),
+                        request.selection()
+                                .restoreColumns(
+                                        Batch.concatenate(parts),
+                                        request.table().schema()));
+            }
+
+            @Override
+            public void close() {
+                process.execute(reader::close);
+            }
+        };
+    }
+}

@@ -1,0 +1,160 @@
+package org.australis.server.select;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
+import org.australis.core.schema.Schema;
+import org.australis.engine.plan.Expression;
+import org.australis.node.select.StoredData;
+import org.australis.protocol.security.Permission;
+import org.australis.protocol.security.Principal;
+import org.australis.runtime.ProcessEnvironment;
+import org.australis.sql.oneshot.Execution;
+import org.australis.sql.oneshot.OneShotQuery;
+import org.australis.sql.syntax.SqlText;
+import org.australis.sql.syntax.TokenCursor;
+import org.australis.transport.Endpoint;
+import org.australis.transport.MemoryBudget;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Plans and runs the one-shot SELECTs of a node. Each runs on a thread of low priority, within a quota and a budget that all share. Those that
+ * read stored rows take turns. It is thread-safe.
+ */
+public final class SelectService implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SelectService.class);
+    private static final int MAX_CURSOR_COUNT = 64;
+    private static final long SLOT_TIMEOUT_SECONDS = 300;
+    /** What one reading SELECT may count on, for its buffered input and the steps of its operators. */
+    private static final long HEAP_BYTES_PER_SLOT = 128 << 20;
+
+    private final ProcessEnvironment process;
+    private final Endpoint endpoint;
+    private final StoredData storedData;
+    private final long quotaBytes;
+    private final MemoryBudget budget;
+    private final SlotQueue slots;
+    private final Set<SelectCursor> cursors = ConcurrentHashMap.newKeySet();
+    /** The largest statement takes tens of MiB while it is bound. */
+    private final Semaphore bindPermits = new Semaphore(1, true);
+
+    /** A checked statement that can be run, on the catalog of the time of its check. */
+    public record PreparedSelect(Schema schema, Supplier<SelectCursor> starter) {
+        public SelectCursor openCursor() {
+            return starter.get();
+        }
+    }
+
+    public SelectService(ProcessEnvironment process, Endpoint endpoint, StoredData storedData) {
+        this.process = process;
+        this.endpoint = endpoint;
+        this.storedData = storedData;
+        long heapBytes = endpoint.capacities().heapBytes();
+        quotaBytes = Math.min(heapBytes / 8, 1L << 30);
+        budget = new MemoryBudget("the SELECTs", heapBytes / 6);
+        slots = new SlotQueue(Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 2, MAX_CURSOR_COUNT));
+    }
+
+    /** Checks one SELECT or DESCRIBE, and that {@code principal} may read what it names. It blocks. */
+    public PreparedSelect prepareSelect(Principal principal, SqlText text, List<Expression.Literal> parameters) {
+        principal.requirePermission(Permission.READ, "SELECT");
+        StoredData.CatalogRead read;
+        try {
+            read = process.submit(storedData::readCatalog).join();
+        } catch (CompletionException exception) {
+            throw Futures.unwrapError(exception);
+        }
+        endpoint.authenticator().requireValidToken(principal.tokenHash());
+        SelectCatalog catalog = new SelectCatalog(read.snapshot());
+        TokenCursor tokens = new TokenCursor(text);
+        boolean isDescription = tokens.acceptTokens("DESCRIBE");
+        OneShotQuery query =
+                bindQuery(isDescription ? SystemTables.formatDescription(tokens, catalog) : text, catalog, parameters);
+        for (String name : query.listDependencies()) {
+            if (read.snapshot().find(TableEntry.KIND, name) != null) {
+                principal.requirePermission(
+                        Permission.READ_TABLES, "reading table " + name + "; that needs the role read_tables");
+            }
+        }
+        return new PreparedSelect(query.getSchema(), () -> startQuery(query, catalog, read));
+    }
+
+    /** Returns how many SELECTs are running or waiting for their turn. */
+    public int countRunningSelects() {
+        return cursors.size();
+    }
+
+    @Override
+    public void close() {
+        cursors.forEach(cursor ->
+                cursor.cancel(new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping")));
+    }
+
+    private OneShotQuery bindQuery(SqlText text, SelectCatalog catalog, List<Expression.Literal> parameters) {
+        bindPermits.acquireUninterruptibly();
+        try {
+            return new OneShotQuery(
+                    text, catalog, parameters, endpoint.environment().clock().wallNanos());
+        } finally {
+            bindPermits.release();
+        }
+    }
+
+    private synchronized SelectCursor startQuery(
+            OneShotQuery query, SelectCatalog catalog, StoredData.CatalogRead read) {
+        if (cursors.size() >= MAX_CURSOR_COUNT) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "this node already runs " + MAX_CURSOR_COUNT + " SELECTs; use another node");
+        }
+        SelectCursor cursor = new SelectCursor();
+        cursors.add(cursor);
+        Futures.addCallbacks(
+                process.submit(() -> endpoint.scheduler().runOnWorker(true, () -> {
+                    cursor.emitEnd(runQuery(query, catalog, read, cursor));
+                    return true;
+                })),
+                _ -> cursors.remove(cursor),
+                error -> {
+                    if (error.code() == AustralisException.Code.INTERNAL) {
+                        LOGGER.error("A SELECT has failed", error);
+                    }
+                    cursors.remove(cursor);
+                    cursor.cancel(error);
+                });
+        return cursor;
+    }
+
+    private String runQuery(
+            OneShotQuery query, SelectCatalog catalog, StoredData.CatalogRead read, SelectCursor cursor) {
+        try (SlotQueue.Ticket ticket = slots.createTicket();
+                MemoryBudget.Reservation reservation = budget.reserveBytes(0)) {
+            Runnable admission = () -> {
+                if (!cursor.await(ticket.requestSlot(SLOT_TIMEOUT_SECONDS))) {
+                    throw new AustralisException(
+                            AustralisException.Code.UNAVAILABLE,
+                            "the SELECT has waited " + SLOT_TIMEOUT_SECONDS
+                                    + " s for others on this node; use another node");
+                }
+            };
+            Execution execution = new Execution(
+                    new ClusterInput(process, storedData, read, catalog, cursor, admission), quotaBytes, heldBytes -> {
+                        // Constants can be multiplied too.
+                        if (heldBytes > quotaBytes / MAX_CURSOR_COUNT) {
+                            admission.run();
+                        }
+                        reservation.resize(heldBytes);
+                    });
+            cursor.addCancellationListener(execution::cancel);
+            query.execute(execution, cursor::emitRows);
+            return execution.describeCompleteness();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Runs one-shot SELECTs on a node, for the binary protocol, the HTTP API and the PostgreSQL protocol. */
+package org.australis.server.select;
