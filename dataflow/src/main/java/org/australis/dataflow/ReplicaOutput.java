@@ -1,6 +1,5 @@
 package org.australis.dataflow;
 
-import org.australis.dataflow.feed.FeedMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
@@ -120,8 +120,10 @@ final class ReplicaOutput {
     }
 
     /** Tells the subscribers whether the output may be late although input arrives. */
-    void announceLag( StageRun run) {
-        FeedMessage.Lag lag = run.isOverloaded() ? FeedMessage.Lag.OVERLOAD : run.getStatus().state() == FeedState.CORRECTING ? FeedMessage.Lag.BACKLOG : FeedMessage.Lag.NONE;
+    void announceLag(StageRun run) {
+        FeedMessage.Lag lag = run.isOverloaded()
+                ? FeedMessage.Lag.OVERLOAD
+                : run.getStatus().state() == FeedState.CORRECTING ? FeedMessage.Lag.BACKLOG : FeedMessage.Lag.NONE;
         for (DeliveryGate gate : gates) {
             gate.getBroadcaster().setLag(lag);
         }

@@ -102,7 +102,7 @@ final class StageReplica {
                     lifecycle.getStableFrontier(),
                     output.getFeeds().getFirst().getLiveFrontier());
             output.announceLag(run);
-lifecycle.runGuardedTask(run::poll);
+            lifecycle.runGuardedTask(run::poll);
         }
         if (!isClosed()) {
             repairer.poll();

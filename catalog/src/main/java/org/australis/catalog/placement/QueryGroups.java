@@ -28,7 +28,9 @@ final class QueryGroups {
     }
 
     /** Returns false for a plan that {@link HeadGroups} places. */
-    static boolean appliesTo(QueryPlan plan) { return plan.stages().size() > 1; }
+    static boolean appliesTo(QueryPlan plan) {
+        return plan.stages().size() > 1;
+    }
 
     /** Call it in the order in which the queries were created. */
     void addQuery(

@@ -75,7 +75,8 @@ class QueryPlacerTest {
         // neighbour.
         assertThat(assignment.stages().stream().map(stage -> stage.deadlineNanos() / MILLISECOND))
                 .containsExactly(1962L - 153 - 2 * 178, 1962L - 153 - 178, 1962L - 153, 3000L - 900 - 138);
-        assertThat(assignment.scans().getFirst().deadlineNanos()).isEqualTo(assignment.stages().getFirst().deadlineNanos());
+        assertThat(assignment.scans().getFirst().deadlineNanos())
+                .isEqualTo(assignment.stages().getFirst().deadlineNanos());
     }
 
     @Test

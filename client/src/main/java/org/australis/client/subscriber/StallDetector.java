@@ -1,12 +1,12 @@
 package org.australis.client.subscriber;
 
-import org.australis.dataflow.feed.FeedMessage;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
@@ -19,8 +19,8 @@ final class StallDetector {
     private final Clock clock;
     private final long pollPeriodNanos;
     private long startNanos;
-/** When the replicas last had no output that was due, while no origin is known. */
-private long lastIdleNanos;
+    /** When the replicas last had no output that was due, while no origin is known. */
+    private long lastIdleNanos;
 
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
 
@@ -36,13 +36,13 @@ private long lastIdleNanos;
         this.clock = clock;
         this.pollPeriodNanos = pollPeriodNanos;
         startNanos = clock.monotonicNanos();
-lastIdleNanos = startNanos;
+        lastIdleNanos = startNanos;
     }
 
     /** Starts the timeout again, because the subscription has not been reading, or turns to other replicas. */
     void restartTimeout() {
         startNanos = clock.monotonicNanos();
-lastIdleNanos = startNanos;
+        lastIdleNanos = startNanos;
         newestOriginNanos = OriginTimeline.NO_ORIGIN;
         outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
         outputEnd = Timestamps.BEGINNING;
@@ -53,7 +53,8 @@ lastIdleNanos = startNanos;
         if (segment.to() > outputEnd) {
             outputEnd = segment.to();
             outputEndOriginNanos = Math.max(outputEndOriginNanos, originNanos);
-            if (originNanos < findOverdueNanos(maxDelayNanos) && (segment.isStable() || (originNanos != OriginTimeline.NO_ORIGIN && stallCause.isEmpty()))) {
+            if (originNanos < findOverdueNanos(maxDelayNanos)
+                    && (segment.isStable() || (originNanos != OriginTimeline.NO_ORIGIN && stallCause.isEmpty()))) {
                 lastBacklogNanos = clock.monotonicNanos();
             }
         }
@@ -71,7 +72,10 @@ lastIdleNanos = startNanos;
             boolean isCertain = receiver.areAllReplicasResponsive()
                     && report.stream().allMatch(input -> input.fragment().isEmpty());
             stallCause = isOverdue || isCertain || (!hasOrigin && !stallCause.isEmpty()) ? report : List.of();
-        } else if (!hasOrigin || !isOverdue || lastBacklogNanos >= overdueNanos || receiver.findProducerLag() == FeedMessage.Lag.OVERLOAD) {
+        } else if (!hasOrigin
+                || !isOverdue
+                || lastBacklogNanos >= overdueNanos
+                || receiver.findProducerLag() == FeedMessage.Lag.OVERLOAD) {
             stallCause = List.of();
         } else if (stallCause.isEmpty()) {
             stallCause = List.of(absenceSupplier.get());
@@ -82,9 +86,15 @@ lastIdleNanos = startNanos;
     /** Returns whether no input of the last {@code maxDelayNanos} has extended the output, although output is due. */
     boolean checkBehind(FeedReceiver receiver, long maxDelayNanos) {
         long overdueNanos = findOverdueNanos(maxDelayNanos);
-        if (newestOriginNanos != OriginTimeline.NO_ORIGIN) { return outputEndOriginNanos < overdueNanos; }
- if (lastBacklogNanos < overdueNanos && receiver.findProducerLag() == FeedMessage.Lag.NONE && !receiver.hasStableBacklog()) { lastIdleNanos = clock.monotonicNanos(); }
- return lastIdleNanos < overdueNanos;
+        if (newestOriginNanos != OriginTimeline.NO_ORIGIN) {
+            return outputEndOriginNanos < overdueNanos;
+        }
+        if (lastBacklogNanos < overdueNanos
+                && receiver.findProducerLag() == FeedMessage.Lag.NONE
+                && !receiver.hasStableBacklog()) {
+            lastIdleNanos = clock.monotonicNanos();
+        }
+        return lastIdleNanos < overdueNanos;
     }
 
     /** Returns the origin that is {@code maxDelayNanos} old by the next poll. */

@@ -100,7 +100,7 @@ final class VersionMerger {
                 return false;
             }
             (incoming.lacksInputOf(old) ? merged : replaced).add(old);
-if (incoming.getLabel().namesOnlyInputOf(old.getLabel())) {
+            if (incoming.getLabel().namesOnlyInputOf(old.getLabel())) {
                 incomingIndex = Math.min(incomingIndex, index);
             }
         }

@@ -1,8 +1,8 @@
 package org.australis.dataflow.exchange;
 
-import java.util.Comparator;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -240,7 +240,13 @@ public final class FeedReceiver {
     }
 
     /** Returns the least lag of the replicas that get input. */
-    public FeedMessage.Lag findProducerLag() { return upstreams.stream().filter(Upstream::isProducing).map(Upstream::getLag).min(Comparator.naturalOrder()).orElse(FeedMessage.Lag.NONE); }
+    public FeedMessage.Lag findProducerLag() {
+        return upstreams.stream()
+                .filter(Upstream::isProducing)
+                .map(Upstream::getLag)
+                .min(Comparator.naturalOrder())
+                .orElse(FeedMessage.Lag.NONE);
+    }
 
     public boolean areAllReplicasResponsive() {
         return upstreams.stream().allMatch(Upstream::isResponsive);

@@ -149,7 +149,12 @@ public final class LiveBroadcaster {
         }
     }
 
-    public void setLag(FeedMessage.Lag newLag) { if (lag != newLag) { lag = newLag; scheduleStatus(); } }
+    public void setLag(FeedMessage.Lag newLag) {
+        if (lag != newLag) {
+            lag = newLag;
+            scheduleStatus();
+        }
+    }
 
     /** Declares where a later version of the query takes over. {@code Timestamps.END} means that none does. */
     public void announceReplacement(long boundary) {

@@ -93,7 +93,9 @@ final class Upstream implements SessionHandler {
         return newestLabel;
     }
 
-    FeedMessage.Lag getLag() { return lag; }
+    FeedMessage.Lag getLag() {
+        return lag;
+    }
 
     List<MissingInput> getStalledOn() {
         return stalledOn;

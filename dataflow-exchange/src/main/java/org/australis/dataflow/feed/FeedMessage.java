@@ -13,7 +13,11 @@ public sealed interface FeedMessage {
     record Data(Segment segment, long originNanos) implements FeedMessage {}
 
     /** Why a replica's output may be late although input reaches it. The ordinals are part of the wire format. */
-    enum Lag { NONE, BACKLOG, OVERLOAD }
+    enum Lag {
+        NONE,
+        BACKLOG,
+        OVERLOAD
+    }
 
     /**
      * The replica's condition, which it sends after a subscription and at each change. Live segments also advance the frontiers.
@@ -24,11 +28,7 @@ public sealed interface FeedMessage {
      * @param skippedSegments whether earlier live segments were not sent on this session
      */
     record Status(
-            long stableFrontier,
-            long liveFrontier,
-            List<MissingInput> stalledOn,
-            Lag lag,
-            boolean skippedSegments)
+            long stableFrontier, long liveFrontier, List<MissingInput> stalledOn, Lag lag, boolean skippedSegments)
             implements FeedMessage {}
 
     /** The stable rows of a span that was sent as tentative have this digest. It also announces the span's end as the stable frontier. */
@@ -114,7 +114,8 @@ public sealed interface FeedMessage {
                 new Status(
                         reader.readLong(),
                         reader.readLong(),
-                        reader.readList(LabelCodec::readEntry), reader.readEnum(Lag.values()),
+                        reader.readList(LabelCodec::readEntry),
+                        reader.readEnum(Lag.values()),
                         reader.readBoolean());
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong(), reader.readBoolean());

@@ -59,7 +59,8 @@ public record Label(List<MissingInput> missing, List<AbsentSpan> absentSpans, lo
 
     /** Returns whether {@code other} names every site and fragment that this label names as absent. */
     public boolean namesOnlyInputOf(Label other) {
-        return missing.stream().filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
+        return missing.stream()
+                .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
                 .allMatch(other::namesInput);
     }
 

@@ -96,7 +96,9 @@ final class AbsenceLabeler {
                 }
                 namedRuns.add(new StreamSpans.Run(streams, start, run.to()));
                 BitSet knownStreams = index.convertToTable(port, streams);
-if (!knownStreams.isEmpty()) { spans.add(AbsentSpan.create(index.getScan(port), knownStreams, start, run.to(), lookback)); }
+                if (!knownStreams.isEmpty()) {
+                    spans.add(AbsentSpan.create(index.getScan(port), knownStreams, start, run.to(), lookback));
+                }
             }
         }
         return new Label(

@@ -1,6 +1,5 @@
 package org.australis.simulation.invariant;
 
-import org.australis.core.time.Timestamps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.AbsentSpan;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
@@ -99,7 +99,11 @@ final class ExactLabels implements Invariant {
         }
         // The head knows only the name and the start of a site that is being added.
         for (MissingInput entry : version.absentInput()) {
-            entry.sites().forEach(site -> spansBySite.replace(new TableSite(entry.table(), site), List.of(), List.of(new Span(entry.since(), Timestamps.END))));
+            entry.sites()
+                    .forEach(site -> spansBySite.replace(
+                            new TableSite(entry.table(), site),
+                            List.of(),
+                            List.of(new Span(entry.since(), Timestamps.END))));
         }
         return spansBySite;
     }
