@@ -29,7 +29,9 @@ record ChainContext(
         return 5 * endpoint.timeouts().sessionTimeoutNanos();
     }
 
-    FragmentId toFragmentId(PlanFragment other) {
+    boolean isLastStage() { return fragment.stage() == graph.plan().stages().size() - 1; }
+
+FragmentId toFragmentId(PlanFragment other) {
         return new FragmentId(query.getEntry().id(), other.stage(), other.partition());
     }
 

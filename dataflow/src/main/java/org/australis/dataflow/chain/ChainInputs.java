@@ -55,7 +55,10 @@ final class ChainInputs {
         return producers.stream().allMatch(producer -> streamOffers(producer).anyMatch(LaneMessage.Offer::isCurrent));
     }
 
-    /** Returns the route with the fewest omissions from each head that reaches this replica. */
+    /** Returns whether there are several producers, whose reachable replicas may belong to different chains. */
+boolean hasDividedProducers() { return producers.size() > 1 && producers.stream().flatMap(this::streamOffers).anyMatch(offer -> offer.routes().isEmpty()); }
+
+/** Returns the route with the fewest omissions from each head that reaches this replica. */
     List<Route> listRoutes() {
         return Stream.concat(
                         adjacentHeads.stream().flatMap(this::streamRoutes),

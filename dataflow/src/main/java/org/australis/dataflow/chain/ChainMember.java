@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's part in the lane protocol: it follows the trees that reach it, offers them to its consumers, and may be a head. */
 public final class ChainMember {
-    /** A follower that is behind applies this many events per task. */
-    private static final int MAX_EVENT_COUNT = 8;
+    
 
     private final ChainContext context;
     private final FragmentProgram program;
@@ -27,6 +26,7 @@ public final class ChainMember {
     private final LaneSender headSender;
     private final LaneSender stageSender;
     private final HeadRole head;
+private final DemandRule demandRule;
 
     /** Null except in the last stage. */
     private final @Nullable HeldOutput result;
@@ -36,7 +36,7 @@ public final class ChainMember {
     private LaneMessage.Offer stageOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Demand demand = LaneMessage.Demand.NONE;
     private boolean hadScanInput;
-    private long lastCurrentNanos;
+    
     private boolean areOffersStale = true;
     private boolean isUpdateScheduled;
     private boolean isClosed;
@@ -54,12 +54,10 @@ public final class ChainMember {
         headSender = new LaneSender(context, this::invalidateOffers);
         stageSender = new LaneSender(context, this::invalidateOffers);
         head = new HeadRole(context, replica, headSender);
-        result = context.fragment().stage()
-                        == context.query().getEntry().stages().size() - 1
+        result = context.isLastStage()
                 ? new HeldOutput(context)
                 : null;
-        lastCurrentNanos = context.getNowNanos();
-    }
+        demandRule = new DemandRule(context); }
 
     /** Connects to the replicas that the catalog lists. */
     public void updateReplicas() {
@@ -87,9 +85,9 @@ public final class ChainMember {
     public Label findNewestLabel() {
         long stableFrontier = replica.getStableState().getOutputFrontier();
         return followers.values().stream()
-                .filter(follower -> !isCurrent() && follower.getFrontier() > stableFrontier)
-                .max(Comparator.comparingLong(TreeFollower::getFrontier))
-                .map(TreeFollower::getNewestLabel)
+                .map(TreeFollower::getLanes).filter(lanes -> !isCurrent() && lanes.getFrontier() > stableFrontier)
+                .max(Comparator.comparingLong(FollowedLanes::getFrontier))
+                .map(FollowedLanes::getNewestLabel)
                 .orElse(Label.STABLE);
     }
 
@@ -97,7 +95,7 @@ public final class ChainMember {
     public long findRootLimit(long cursor) {
         long limit = Timestamps.END;
         for (TreeFollower follower : followers.values()) {
-            long rootTime = follower.findPendingRootTime();
+            long rootTime = follower.hasEnded() ? Timestamps.END : follower.getLanes().findPendingRootTime();
             limit = rootTime >= cursor ? Math.min(limit, rootTime) : limit;
         }
         return limit;
@@ -120,7 +118,7 @@ public final class ChainMember {
 
     public long countStateBytes() {
         return followers.values().stream()
-                .mapToLong(TreeFollower::countStateBytes)
+                .mapToLong(follower -> follower.getLanes().countStateBytes())
                 .sum();
     }
 
@@ -172,16 +170,7 @@ public final class ChainMember {
             areOffersStale = false;
             updateOffers();
         }
-        StableState stable = replica.getStableState();
-        for (TreeFollower follower : followers.values()) {
-            if (follower.tryCopyRoot(stable)) {
-                replica.resumeStableLane();
-            }
-            int eventCount = 0;
-            while (eventCount < MAX_EVENT_COUNT && follower.tryApplyEvent(stable.getCursor())) {
-                eventCount++;
-            }
-        }
+        for (TreeFollower follower : followers.values()) { follower.applyNextEvent(replica.getStableState().getOutputFrontier()); }
         headSender.sendTrees(headOffer);
         stageSender.sendTrees(stageOffer);
         head.resumeSteps();
@@ -200,29 +189,34 @@ public final class ChainMember {
         addFollowers(headOffer.trees());
         removeFollowers(follower ->
                 follower.checkExpiry(stableFrontier) && !headOffer.trees().contains(follower.getTree()));
-        List<LaneTree> viableTrees = listTrees(TreeFollower::isViable);
+        LaneMessage.Demand consumerDemand = stageSender.collectDemand();
+selectStandbys(routes, consumerDemand.needsAllTrees());
+List<LaneTree> viableTrees = listTrees(TreeFollower::isViable);
         boolean isCurrent = switch (replica.getCondition()) {
             case COMPLETE -> true;
             case CURRENT -> inputs.areProducersCurrent() && (result == null || !result.isOverdue(stableFrontier));
             case BEHIND, LATE -> false;
         };
-        lastCurrentNanos = isCurrent() ? context.getNowNanos() : lastCurrentNanos;
+        
         stageOffer = new LaneMessage.Offer(
                 isCurrent,
                 routes,
                 listTrees(follower -> !follower.hasEnded()),
                 viableTrees.stream().map(LaneTree::id).toList());
-        LaneMessage.Demand newDemand = result == null || isCurrent
-                ? stageSender.collectDemand()
-                : DemandRule.computeDemand(
-                        routes, viableTrees, context.getNowNanos() - lastCurrentNanos > context.getSlackNanos());
+        LaneMessage.Demand newDemand = consumerDemand.addDemand(demandRule.computeDemand(stageOffer, viableTrees, inputs.hasDividedProducers(), stableFrontier));
         if (!newDemand.equals(demand)) {
             demand = newDemand;
             inputs.sendToAll(demand);
         }
     }
 
-    private List<LaneTree> listTrees(Predicate<TreeFollower> filter) {
+    /** While the head of this replica's chain has a viable tree with a stable root, those of the other heads would repeat its work. */
+private void selectStandbys(List<Route> routes, boolean needsAllTrees) {
+ boolean hasOwnTree = !needsAllTrees && followers.values().stream().anyMatch(follower -> follower.getTree().hasStableRoot() && demandRule.isOwnChain(follower.getTree()) && follower.getTree().hasActiveHead(routes) && follower.isViable());
+ for (TreeFollower follower : followers.values()) { follower.setStandby(hasOwnTree && follower.getTree().hasStableRoot() && !demandRule.isOwnChain(follower.getTree())); }
+}
+
+private List<LaneTree> listTrees(Predicate<TreeFollower> filter) {
         return followers.values().stream()
                 .filter(filter)
                 .map(TreeFollower::getTree)
@@ -232,7 +226,7 @@ public final class ChainMember {
     private void addFollowers(List<LaneTree> trees) {
         for (LaneTree tree : trees) {
             followers.computeIfAbsent(
-                    tree.id(), id -> new TreeFollower(context, tree, program, inputs, stageSender.openLog(id), result));
+                    tree.id(), id -> new TreeFollower(context, tree, inputs, new FollowedLanes(context, tree, program, replica, result), stageSender.openLog(id)));
         }
     }
 

@@ -12,14 +12,19 @@ import org.australis.dataflow.step.FragmentProgram;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
+import org.australis.engine.Pipeline;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CancellationException;
 
 /** Computes the chunks of one tree's steps at a stage, one at a time: short ones on the event loop, and others on a worker. */
 final class ChunkRunner {
-    private record Result(Optional<EncodedBucket> output, long durationNanos) {}
+    /** {@code errorCount} expression evaluations have failed in it. */
+    record Chunk(EncodedBucket output, long errorCount, long durationNanos) {}
 
     private final ChainContext context;
     private final FragmentProgram program;
     private final StepCostEstimator cost = new StepCostEstimator();
+    private @Nullable Pipeline runningPipeline;
 
     ChunkRunner(ChainContext context, FragmentProgram program) {
         this.context = context;
@@ -27,42 +32,51 @@ final class ChunkRunner {
     }
 
     /** Adds {@code input} to {@code pipeline}, and advances it by one chunk towards {@code limit}. */
-    CompletableFuture<EncodedBucket> runChunk(
-            BufferedPipeline pipeline, List<LaneEvent.Rows> input, long limit, Label label) {
-        int rowCount =
-                input.stream().mapToInt(rows -> rows.segment().getRowCount()).sum();
+    CompletableFuture<Chunk> runChunk(BufferedPipeline pipeline, List<LaneEvent.Rows> input, long limit, Label label) {
+        int rowCount = input.stream().mapToInt(rows -> rows.segment().getRowCount()).sum();
         StepResources resources = context.resources();
-        resources
-                .meter()
-                .recordStep(new WorkMeter.Step(
-                        program.name(), false, WorkMeter.Purpose.TENTATIVE, pipeline.getCursor(), limit, rowCount));
-        Supplier<Result> computation = () -> computeChunk(pipeline, input, limit, label, false);
-        CompletableFuture<Result> attempt = context.endpoint().scheduler().canRunOnLoop(cost.estimateNanos(rowCount))
+        resources.meter().recordStep(new WorkMeter.Step(
+                program.name(), WorkMeter.Purpose.TENTATIVE, pipeline.getCursor(), limit, rowCount));
+        runningPipeline = pipeline.getPipeline();
+        Supplier<Optional<Chunk>> computation = () -> computeChunk(pipeline, input, limit, label, false);
+        CompletableFuture<Optional<Chunk>> attempt = context.endpoint().scheduler().canRunOnLoop(cost.estimateNanos(rowCount))
                 ? CompletableFuture.supplyAsync(computation, Runnable::run)
                 : resources.liveSlots().runInSlot(context.getNowNanos(), computation);
-        return attempt.thenCompose(result -> result.output().isPresent()
-                        ? CompletableFuture.completedFuture(result)
-                        : resources
-                                .largeOutputSlots()
-                                .runInSlot(
-                                        context.getNowNanos(),
-                                        () -> computeChunk(pipeline, List.of(), limit, label, true)))
-                .thenApply(result -> {
-                    cost.recordStep(rowCount, result.durationNanos());
-                    return result.output().orElseThrow();
+        return attempt.thenCompose(chunk -> chunk.isPresent()
+                        ? CompletableFuture.completedFuture(chunk)
+                        : resources.largeOutputSlots()
+                                .runInSlot(context.getNowNanos(), () -> computeChunk(pipeline, List.of(), limit, label, true)))
+                .thenApply(chunk -> {
+                    if (runningPipeline == null) {
+                        throw new CancellationException("the chunk of " + program.name() + " was cancelled");
+                    }
+                    runningPipeline = null;
+                    cost.recordStep(rowCount, chunk.orElseThrow().durationNanos());
+                    return chunk.orElseThrow();
                 });
     }
 
-    private Result computeChunk(
+    /** Makes the future of the running chunk fail. */
+    void cancelChunk() {
+        if (runningPipeline != null) {
+            runningPipeline.cancel();
+            runningPipeline = null;
+        }
+    }
+
+    private Optional<Chunk> computeChunk(
             BufferedPipeline pipeline, List<LaneEvent.Rows> input, long limit, Label label, boolean allowsLargeOutput) {
         long startNanos = context.getNowNanos();
         long from = pipeline.getCursor();
+        long errorCount = pipeline.getPipeline().getErrorCount();
         for (LaneEvent.Rows rows : input) {
             // A producer can begin earlier than this stage.
             rows.segment().decodeParts().forEach(batch -> pipeline.addInput(rows.port(), batch.slice(from, limit)));
         }
-        Optional<EncodedBucket> output = Optional.ofNullable(pipeline.runChunk(limit, false, allowsLargeOutput))
-                .map(chunk -> EncodedBucket.encode(new Bucket(from, chunk.boundary(), chunk.rows(), label), program));
-        return new Result(output, context.getNowNanos() - startNanos);
+        return Optional.ofNullable(pipeline.runChunk(limit, false, allowsLargeOutput))
+                .map(chunk -> new Chunk(
+                        EncodedBucket.encode(new Bucket(from, chunk.boundary(), chunk.rows(), label), program),
+                        pipeline.getPipeline().getErrorCount() - errorCount,
+                        context.getNowNanos() - startNanos));
     }
 }

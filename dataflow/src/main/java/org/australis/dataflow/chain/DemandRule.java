@@ -1,28 +1,67 @@
 package org.australis.dataflow.chain;
 
+import java.util.Comparator;
 import java.util.List;
-
-/** Decides which trees a replica of the last stage needs while its stable output is not current. */
+import org.australis.core.time.Timestamps;
+/** Decides which trees one replica runs, and what it demands from its producers. */
 final class DemandRule {
-    private DemandRule() {}
+    private final ChainContext context;
+    private long lastCurrentNanos;
 
-    /** Keeps the best of {@code viableTrees}. With {@code allowsRequests}, it requests one on each best route that none of them covers. */
-    static LaneMessage.Demand computeDemand(List<Route> routes, List<LaneTree> viableTrees, boolean allowsRequests) {
-        // A head without a route has no input, or has left the role to an earlier fragment.
-        List<LaneTree> advancingTrees = viableTrees.stream()
-                .filter(tree -> routes.stream().anyMatch(tree.route()::hasSameHead))
+    /** Whether it has lacked a viable tree since it was last current. */
+    private boolean hasLackedTree;
+
+    private long reportedFrontier = Timestamps.BEGINNING;
+    private long nextReportNanos = Long.MIN_VALUE;
+
+    DemandRule(ChainContext context) {
+        this.context = context;
+        lastCurrentNanos = context.getNowNanos();
+    }
+
+    /** Returns whether the head of {@code tree} and this replica have the same index among the replicas of their fragments. */
+    boolean isOwnChain(LaneTree tree) {
+        return findChain(tree.route().headFragment(), tree.route().headNode()) == findChain(context.fragment(), context.endpoint().name());
+    }
+
+    /**
+     * Returns the replica's own demand, given its {@code offer} with {@code viableTrees}. The last stage keeps the best of them, and
+     * requests one on a best route that none of them covers.
+     */
+    LaneMessage.Demand computeDemand(LaneMessage.Offer offer, List<LaneTree> viableTrees, boolean hasDividedProducers, long stableFrontier) {
+        long now = context.getNowNanos();
+        if (offer.isCurrent() || !context.isLastStage()) {
+            lastCurrentNanos = Long.MAX_VALUE;
+            hasLackedTree = false;
+            return new LaneMessage.Demand(List.of(), List.of(), hasDividedProducers, Timestamps.BEGINNING);
+        }
+        lastCurrentNanos = Math.min(lastCurrentNanos, now);
+        List<Route> routes = offer.routes();
+        List<LaneTree> advancingTrees = viableTrees.stream().filter(tree -> tree.hasActiveHead(routes)).toList();
+        List<Route> requests = routes.stream()
+                .filter(route -> now - lastCurrentNanos > context.getSlackNanos()
+                        && route.isMinimalAmong(routes)
+                        && advancingTrees.stream().noneMatch(tree -> tree.route().coversRoute(route)))
+                .sorted(Comparator.comparing(Route::headFragment).thenComparing(Route::headNode))
+                .limit(1)
                 .toList();
+        hasLackedTree |= !requests.isEmpty();
+        
+        if (now >= nextReportNanos) {
+            nextReportNanos = now + context.endpoint().timeouts().sessionTimeoutNanos() / 3;
+            reportedFrontier = stableFrontier;
+        }
         return new LaneMessage.Demand(
                 viableTrees.stream()
-                        .filter(tree -> advancingTrees.stream().noneMatch(other -> other.supersedesTree(tree)))
+                        .filter(tree -> tree.route().isMinimalAmong(routes) && advancingTrees.stream().noneMatch(other -> other.supersedesTree(tree)))
                         .map(LaneTree::id)
                         .toList(),
-                routes.stream()
-                        .filter(route -> allowsRequests
-                                && advancingTrees.stream()
-                                        .noneMatch(tree -> tree.route().coversRoute(route))
-                                && routes.stream()
-                                        .noneMatch(other -> other.coversRoute(route) && !route.coversRoute(other)))
-                        .toList());
+                requests,
+                hasDividedProducers || hasLackedTree,
+                reportedFrontier);
+    }
+
+    private int findChain(PlanFragment fragment, String node) {
+        return context.query().getReplicas(fragment.stage(), fragment.partition()).indexOf(node);
     }
 }

@@ -33,8 +33,7 @@ public final class EventLog {
     private static final class Cursor {
         final LongArrayFIFOQueue unacknowledgedSizes = new LongArrayFIFOQueue();
         long unacknowledgedBytes;
-        long nextSequence;
-    }
+        long nextSequence; boolean isActive = true; }
 
     private final Memory memory;
     private final Clock clock;
@@ -80,8 +79,7 @@ public final class EventLog {
     }
 
     /** {@code sequence} is beyond what was sent if the subscriber has those events from another replica. */
-    void recordAcknowledgement(LaneSender.Subscriber subscriber, long sequence) {
-        Cursor cursor = getCursor(subscriber);
+    void recordAcknowledgement(LaneSender.Subscriber subscriber, long sequence, boolean isActive) { Cursor cursor = getCursor(subscriber); cursor.isActive = isActive;
         while (cursor.unacknowledgedSizes.size() > Math.max(0, cursor.nextSequence - sequence)) {
             cursor.unacknowledgedBytes -= cursor.unacknowledgedSizes.dequeueLong();
         }
@@ -123,7 +121,7 @@ public final class EventLog {
     private long findNeededSequence() {
         Map<PlanFragment, Long> sequencesByConsumer = new TreeMap<>();
         cursors.forEach((subscriber, cursor) -> {
-            if (cursor.nextSequence >= firstSequence && cursor.nextSequence != LaneMessage.Acknowledgement.REFUSED) {
+            if (cursor.nextSequence >= firstSequence && cursor.isActive) {
                 sequencesByConsumer.merge(subscriber.getFragment(), cursor.nextSequence, Math::max);
             }
         });

@@ -61,7 +61,8 @@ final class HeadRole {
             }
         }
         for (OwnTree own : trees) {
-            if (own.equals(mainTree) || demand.usedTreeIds().contains(own.tree.id())) {
+            own.driver.setResultFrontier(demand.resultFrontier());
+if (own.equals(mainTree) || demand.usedTreeIds().contains(own.tree.id())) {
                 own.lastUseNanos = now;
             }
         }

@@ -21,10 +21,7 @@ final class LaneCodec {
         ACKNOWLEDGEMENT,
         OFFER,
         COMMITTED_FRONTIER,
-        FORK,
-        STEP,
-        DISCARD
-    }
+        FORK, STEP, CONFIRM, DISCARD }
 
     private static final Type[] TYPES = Type.values();
 
@@ -49,8 +46,8 @@ final class LaneCodec {
         return switch (type) {
             case SUBSCRIBE ->
                 new LaneMessage.Subscribe(FragmentId.read(reader), reader.readBoolean(), PlanFragment.read(reader));
-            case DEMAND -> new LaneMessage.Demand(reader.readList(WireReader::readLong), reader.readList(Route::read));
-            case ACKNOWLEDGEMENT -> new LaneMessage.Acknowledgement(reader.readLong(), reader.readVarLong());
+            case DEMAND -> new LaneMessage.Demand(reader.readList(WireReader::readLong), reader.readList(Route::read), reader.readBoolean(), reader.readLong());
+            case ACKNOWLEDGEMENT -> new LaneMessage.Acknowledgement(reader.readLong(), reader.readVarLong(), reader.readBoolean());
             case OFFER ->
                 new LaneMessage.Offer(
                         reader.readBoolean(),
@@ -58,7 +55,7 @@ final class LaneCodec {
                         reader.readList(LaneTree::read),
                         reader.readList(WireReader::readLong));
             case COMMITTED_FRONTIER -> new LaneMessage.CommittedFrontier(reader.readLong());
-            case FORK, STEP, DISCARD ->
+            case FORK, STEP, CONFIRM, DISCARD ->
                 new LaneMessage.Event(
                         reader.readLong(), reader.readVarLong(), reader.readVarLong(), readEvent(reader, type));
         };
@@ -75,12 +72,12 @@ final class LaneCodec {
             case LaneMessage.Demand demand -> {
                 MessageHeader.writeType(writer, Type.DEMAND);
                 writer.writeList(demand.usedTreeIds(), WireWriter::writeLong);
-                writer.writeList(demand.requests(), (_, route) -> route.write(writer));
+                writer.writeList(demand.requests(), (_, route) -> route.write(writer)); writer.writeBoolean(demand.needsAllTrees()); writer.writeLong(demand.resultFrontier());
             }
             case LaneMessage.Acknowledgement acknowledgement -> {
                 MessageHeader.writeType(writer, Type.ACKNOWLEDGEMENT);
                 writer.writeLong(acknowledgement.treeId());
-                writer.writeVarLong(acknowledgement.nextSequence());
+                writer.writeVarLong(acknowledgement.nextSequence()); writer.writeBoolean(acknowledgement.isActive());
             }
             case LaneMessage.Offer offer -> {
                 MessageHeader.writeType(writer, Type.OFFER);
@@ -110,13 +107,14 @@ final class LaneCodec {
                 writer.writeBoolean(step.isWarmUp());
                 writer.writeLong(step.originNanos());
                 labels.write(writer, Objects.requireNonNullElse(step.newLabel(), Label.STABLE));
-                writer.writeList(step.rows(), (_, rows) -> {
+                writer.writeVarLong(step.scanErrorCount()); writer.writeList(step.rows(), (_, rows) -> {
                     rows.consumer().write(writer);
                     writer.writeVarLong(rows.port());
                     rows.segment().write(writer);
                 });
             }
-            case LaneEvent.Discard discard -> writeEventHeader(writer, Type.DISCARD, message, discard.lane());
+            case LaneEvent.Confirm confirm -> { writeEventHeader(writer, Type.CONFIRM, message, confirm.lane()); writer.writeLong(confirm.from()); writer.writeLong(confirm.to()); }
+case LaneEvent.Discard discard -> writeEventHeader(writer, Type.DISCARD, message, discard.lane());
         }
     }
 
@@ -130,11 +128,9 @@ final class LaneCodec {
 
     private LaneEvent readEvent(WireReader reader, Type type) {
         int lane = reader.readVarInt();
-        if (type != Type.STEP) {
-            return type == Type.FORK
-                    ? new LaneEvent.Fork(lane, reader.readVarInt(), reader.readLong())
-                    : new LaneEvent.Discard(lane);
-        }
+        return switch (type) { case FORK -> new LaneEvent.Fork(lane, reader.readVarInt(), reader.readLong()); case CONFIRM -> new LaneEvent.Confirm(lane, reader.readLong(), reader.readLong()); case DISCARD -> new LaneEvent.Discard(lane); default -> readStep(reader, lane); }; }
+
+private LaneEvent.Step readStep(WireReader reader, int lane) {
         long to = reader.readLong();
         boolean isWarmUp = reader.readBoolean();
         long originNanos = reader.readLong();
@@ -144,7 +140,7 @@ final class LaneCodec {
                 to,
                 isWarmUp,
                 originNanos == OriginTimeline.NO_ORIGIN ? originNanos : session.toLocalNanos(originNanos),
-                label.isStable() ? null : label,
+                label.isStable() ? null : label, reader.readVarLong(),
                 reader.readList(
                         _ -> new LaneEvent.Rows(PlanFragment.read(reader), reader.readVarInt(), Segment.read(reader))));
     }

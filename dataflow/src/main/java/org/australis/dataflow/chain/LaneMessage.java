@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import org.australis.core.time.Timestamps;
 import java.util.List;
 import java.util.stream.Stream;
 import org.australis.dataflow.deployment.FragmentId;
@@ -13,26 +14,23 @@ sealed interface LaneMessage {
      * What the replicas of the last stage need, as far as the consumer knows. It holds until the next one.
      *
      * @param requests the routes on which they need a new tree with an empty root
+     * @param needsAllTrees whether the producers must also run the trees of the other chains
+     * @param resultFrontier a recent stable frontier of the last stage while that is not current, or else {@code BEGINNING}
      */
-    record Demand(List<Long> usedTreeIds, List<Route> requests) implements LaneMessage {
-        static final Demand NONE = new Demand(List.of(), List.of());
+record Demand(List<Long> usedTreeIds, List<Route> requests, boolean needsAllTrees, long resultFrontier) implements LaneMessage {
+        static final Demand NONE = new Demand(List.of(), List.of(), false, Timestamps.BEGINNING);
 
         Demand addDemand(Demand other) {
             return new Demand(
                     Stream.concat(usedTreeIds.stream(), other.usedTreeIds.stream())
                             .distinct()
                             .toList(),
-                    Stream.concat(requests.stream(), other.requests.stream())
-                            .distinct()
-                            .toList());
+                    Stream.concat(requests.stream(), other.requests.stream()).distinct().toList(), needsAllTrees || other.needsAllTrees, Math.max(resultFrontier, other.resultFrontier));
         }
     }
 
-    /** The consumer needs no event of a tree before {@code nextSequence}. */
-    record Acknowledgement(long treeId, long nextSequence) implements LaneMessage {
-        /** The {@code nextSequence} of a consumer that cannot follow the tree. */
-        static final long REFUSED = Long.MAX_VALUE;
-    }
+    /** The consumer needs no event of a tree before {@code nextSequence}. The producer waits for it only if it {@code isActive}. */
+record Acknowledgement(long treeId, long nextSequence, boolean isActive) implements LaneMessage {}
 
     /**
      * The producer's condition. It holds until the next one.

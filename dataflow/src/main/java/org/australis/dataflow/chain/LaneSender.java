@@ -37,10 +37,10 @@ final class LaneSender {
             if (message instanceof LaneMessage.Demand newDemand) {
                 demand = newDemand;
                 demandListener.run();
-            } else if (message instanceof LaneMessage.Acknowledgement(long treeId, long nextSequence)
+            } else if (message instanceof LaneMessage.Acknowledgement(long treeId, long nextSequence, boolean isActive)
                     && logs.containsKey(treeId)
                     && !isPeer()) {
-                logs.get(treeId).recordAcknowledgement(this, nextSequence);
+                logs.get(treeId).recordAcknowledgement(this, nextSequence, isActive);
                 context.requestUpdate();
             }
         }

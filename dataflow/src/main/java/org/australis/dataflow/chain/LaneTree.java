@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import java.util.List;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -22,7 +23,10 @@ record LaneTree(long id, Route route, boolean hasStableRoot, long rootTime) {
                 && (hasStableRoot ? rootTime > other.rootTime : rootTime < other.rootTime);
     }
 
-    void write(WireWriter writer) {
+    /** Returns whether one of {@code routes} begins at its head, which otherwise has no input or has left the role to an earlier fragment. */
+boolean hasActiveHead(List<Route> routes) { return routes.stream().anyMatch(route::hasSameHead); }
+
+void write(WireWriter writer) {
         writer.writeLong(id);
         route.write(writer);
         writer.writeBoolean(hasStableRoot);

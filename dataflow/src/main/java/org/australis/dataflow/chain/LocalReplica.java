@@ -22,7 +22,10 @@ public interface LocalReplica {
     interface TreeDriver {
         long getRootTime();
 
-        /** Continues if the log has become writable. */
+        /** See {@link LaneMessage.Demand#resultFrontier}. */
+void setResultFrontier(long frontier);
+
+/** Continues if the log has become writable. */
         void resumeSteps();
 
         /** Returns whether the lanes cannot continue, for example at a new version of the query's streams. */
@@ -32,6 +35,9 @@ public interface LocalReplica {
     }
 
     Condition getCondition();
+
+/** See {@link ChainMember#isCurrent}. */
+boolean isCurrent();
 
     /** Returns whether some source's input reaches the scans that this replica would run as a head. */
     boolean hasScanInput();
@@ -46,7 +52,10 @@ public interface LocalReplica {
     @Nullable
     TreeDriver tryStartTree(boolean hasStableRoot, EventLog log);
 
-    /** Delivers output of the last stage. */
+    /** Keeps {@code bucket}, which the stable lane need not compute if {@code pending} is confirmed. */
+void addPendingOutput(EncodedBucket bucket, PendingOutput pending, long scanErrorCount, long stageErrorCount);
+
+/** Delivers output of the last stage. */
     void publishTentative(EncodedBucket bucket, long originNanos);
 
     /** See {@code StageOutput.onFailure}. */

@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import org.australis.dataflow.feed.Label;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,7 +46,7 @@ public record PlanGraph(QueryPlan plan) {
                 .mapToObj(partition -> new LaneEvent.Rows(
                         new PlanFragment(stage, partition),
                         findPort(stage, producer),
-                        bucket.segments().get(partition)))
+                        bucket.segments().get(partition).withLabel(Label.STABLE)))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.chain.PendingOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     private final ChainMember member;
     private final HeadProgram scanProgram;
     private final boolean hasProducers;
+private final boolean isLastStage;
     private final List<ScanLanes> trees = new ArrayList<>();
     private boolean hasScanInput;
 
@@ -74,7 +76,8 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         scanProgram = states.getStableState()
                 .getProgram()
                 .omitStage(new PlanGraph(query.getEntry().plan()));
-        hasProducers = !query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan);
+        isLastStage = fragment.stage() == query.getEntry().stages().size() - 1;
+hasProducers = !query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan);
     }
 
     @Override
@@ -124,11 +127,11 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     public Status getStatus() {
         Label label = member.findNewestLabel();
         Feed feed = output.getFeeds().getFirst();
-        if (!label.isStable() || feed.getLiveFrontier() > feed.getStableFrontier()) {
+        boolean hasPublished = isLastStage && feed.getLiveFrontier() > feed.getStableFrontier();
+if (!label.isStable() || hasPublished) {
             return new Status(
                     driver.isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING,
-                    feed.getLiveFrontier() > feed.getStableFrontier()
-                            ? feed.getMissingAtLiveFrontier()
+                    hasPublished ? feed.getMissingAtLiveFrontier()
                             : label.missing());
         }
         return super.getStatus();
@@ -175,11 +178,11 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
             return Timestamps.BEGINNING;
         }
         long cursor = getStableState().getCursor();
+long frontier = getStableState().getOutputFrontier();
         long end = Math.min(
                 limit,
                 Math.min(
-                        member.findRootLimit(cursor),
-                        Math.max(cursor, member.findPeerFrontier(this::mustWaitForPeer))));
+                        member.findRootLimit(frontier), Math.max(frontier, member.findPeerFrontier(this::mustWaitForPeer))));
         return end <= cursor
                 ? end
                 : producers.findStepEnd(
@@ -222,7 +225,10 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     @Override
-    public boolean hasScanInput() {
+    public boolean isCurrent() { return member.isCurrent(); }
+
+@Override
+public boolean hasScanInput() {
         return hasScanInput;
     }
 
@@ -236,13 +242,13 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         LaneState stable = states.getStableState();
 
         long outputFrom =
-                hasStableRoot ? stable.getCursor() : union.getTimeline().getLiveFrom();
+                hasStableRoot ? stable.getOutputFrontier() : union.getTimeline().getLiveFrom();
         isRootAwaited = hasStableRoot ? stable.isStepStarted() : isRootAwaited;
         if (hasStableRoot ? isRootAwaited : outputFrom == Timestamps.END) {
             return null;
         }
         LaneOperators root = hasStableRoot
-                ? stable.getOperators().forkScans(scanProgram)
+                ? stable.getOperators().forkScans(scanProgram, outputFrom)
                 : LaneOperators.createEmpty(
                         scanProgram, outputFrom, Timestamps.subtract(outputFrom, getWarmUpDuration()));
         trees.removeIf(ScanLanes::hasEnded);
@@ -251,7 +257,17 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     @Override
-    public void publishTentative(EncodedBucket bucket, long originNanos) {
+    public void addPendingOutput(EncodedBucket bucket, PendingOutput pending, long scanErrorCount, long stageErrorCount) {
+ // The last stage stores its output when it publishes it.
+ for (int partition = 0; !isLastStage && partition < bucket.segments().size(); partition++) {
+  Feed feed = output.getFeeds().get(partition);
+  if (bucket.bucket().from() >= feed.getStableFrontier()) { TentativePublisher.storeSegment(feed, bucket.segments().get(partition)); }
+ }
+ driver.getConfirmer().recordPendingOutput(pending, bucket, new ErrorCounts(scanErrorCount, stageErrorCount));
+}
+
+@Override
+public void publishTentative(EncodedBucket bucket, long originNanos) {
         TentativePublisher.publishBucket(output, bucket, originNanos);
     }
 

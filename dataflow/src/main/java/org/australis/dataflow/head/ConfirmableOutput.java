@@ -1,5 +1,7 @@
 package org.australis.dataflow.head;
 
+import java.util.function.Supplier;
+import org.australis.engine.Pipeline;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +20,7 @@ final class ConfirmableOutput {
      *
      * @param digests the digest of the rows of each output partition
      * @param sources where the input within their lookback came from
+     * @param finalState forks the operators at {@code to} of a lane that is not in the {@link LaneSet}, or returns null
      */
     record Entry(
             int laneNumber,
@@ -27,7 +30,7 @@ final class ConfirmableOutput {
             List<ProvenanceLog.Entry> sources,
             ErrorCounts errors,
             int rowCount,
-            int stepCount) {
+            int stepCount, Supplier<@Nullable Pipeline> finalState) {
         boolean isVouched() {
             return sources.stream().allMatch(source -> source.isVouched(to));
         }
@@ -47,7 +50,7 @@ final class ConfirmableOutput {
                     sources,
                     errors.add(next.errors),
                     rowCount + next.rowCount,
-                    stepCount + next.stepCount);
+                    stepCount + next.stepCount, next.finalState);
         }
     }
 

@@ -71,7 +71,9 @@ final class LaneDriver implements StepExecutor.Listener {
         return states;
     }
 
-    StepPolicy getPolicy() {
+    OutputConfirmer getConfirmer() { return confirmer; }
+
+StepPolicy getPolicy() {
         return policy;
     }
 
@@ -119,12 +121,12 @@ final class LaneDriver implements StepExecutor.Listener {
             context.ticker().requestTickAt(union.getDeadlines().findNextDeadline());
             confirmer.advanceClock(now);
             runStateWaiters();
-            confirmOutput();
-            union.getInputs()
+            if (states.getStableState().getProgram().runsStage()) { confirmOutput(); }
+ union.getInputs()
                     .releaseRowsBefore(Timestamps.subtract(
                             lanes.findMinCursor(), union.getHooks().getWarmUpDuration()));
-            if (states.getStableState().getProgram().runsStage()) {
-                policy.monitorCatchUp(union.getStableFrontier(), executor.getLiveNanos());
+            long resultFrontier = union.getHooks().getResultFrontier(lanes.getStableLane().getFrontier());
+if (resultFrontier != Timestamps.BEGINNING) { policy.monitorCatchUp(resultFrontier, union.getStableFrontier(), executor.getLiveNanos());
             }
             boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {
@@ -186,7 +188,7 @@ final class LaneDriver implements StepExecutor.Listener {
             }
             EncodedBucket bucket = chunk.output();
             if (!state.getProgram().runsStage()) {
-                union.getHooks().onScanOutput(state, bucket);
+                union.getHooks().onScanOutput(state, bucket, chunk.errors());
             } else if (bucket != null) {
                 publishOutput(state, bucket, chunk.errors());
             }
@@ -348,7 +350,7 @@ final class LaneDriver implements StepExecutor.Listener {
             scanErrors.recordErrors(bucket.bucket().to(), errors.scanErrorCount());
             output.publishStable(bucket, originNanos);
         } else {
-            confirmer.recordTentativeOutput(state, bucket, errors);
+            confirmer.recordTentativeOutput(state.getLane().getNumber(), state, bucket, errors);
             TentativePublisher.publishBucket(output, bucket, originNanos);
         }
     }

@@ -39,10 +39,13 @@ interface LaneHooks {
 
     default void onDiscard(Lane lane) {}
 
+/** Returns the stable frontier of the query's result, given that of the stable lane, or {@code BEGINNING} if it is not known. */
+default long getResultFrontier(long stableFrontier) { return stableFrontier; }
+
     /**
      * A lane that runs no stage has computed a chunk, which {@link LaneOperators#takeScanOutput} returns.
      *
      * @param labeledSpan has the chunk's label and no rows. It is null during a warm-up.
      */
-    default void onScanOutput(LaneState state, @Nullable EncodedBucket labeledSpan) {}
+    default void onScanOutput(LaneState state, @Nullable EncodedBucket labeledSpan, ErrorCounts errors) {}
 }

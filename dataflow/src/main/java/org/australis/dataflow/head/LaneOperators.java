@@ -60,9 +60,9 @@ final class LaneOperators {
                 scans.stream().map(BufferedPipeline::createFork).toList());
     }
 
-    /** Like {@link #createFork}, for the result of {@link HeadProgram#omitStage}. The scans that have not run warm up. */
-    LaneOperators forkScans(HeadProgram scanProgram) {
-        LaneOperators empty = new LaneOperators(scanProgram, null, stage.getCursor(), Timestamps.BEGINNING);
+    /** Like {@link #createFork}, for the result of {@link HeadProgram#omitStage}. The other scans warm up for {@code outputFrom}. */
+LaneOperators forkScans(HeadProgram scanProgram, long outputFrom) {
+        LaneOperators empty = new LaneOperators(scanProgram, null, outputFrom, Timestamps.BEGINNING);
         return new LaneOperators(
                 scanProgram,
                 empty.stage,

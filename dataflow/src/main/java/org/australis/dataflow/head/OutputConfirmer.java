@@ -1,5 +1,9 @@
 package org.australis.dataflow.head;
 
+import java.util.List;
+import org.australis.dataflow.chain.PendingOutput;
+import org.australis.dataflow.stage.RestoredState;
+import org.australis.engine.Pipeline;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -42,20 +46,22 @@ final class OutputConfirmer {
         return confirmable;
     }
 
-    void recordTentativeOutput(LaneState state, EncodedBucket encoded, ErrorCounts errors) {
+    void recordTentativeOutput(int laneNumber, LaneState state, EncodedBucket encoded, ErrorCounts errors) {
         Bucket bucket = encoded.bucket();
         if (bucket.isComplete()) {
             confirmable.addEntry(new ConfirmableOutput.Entry(
-                    state.getLane().getNumber(),
-                    bucket.from(),
+                    laneNumber, bucket.from(),
                     bucket.to(),
                     encoded.digests(),
                     state.getProvenance().getEntries(),
                     errors,
-                    bucket.rows().rowCount(),
-                    1));
-        }
-    }
+                    bucket.rows().rowCount(), 1, () -> null)); } }
+
+/** Like {@link #recordTentativeOutput}, for a lane of a tree, whose head confirms {@code pending}. */
+void recordPendingOutput(PendingOutput pending, EncodedBucket encoded, ErrorCounts errors) {
+ Bucket bucket = encoded.bucket();
+ confirmable.addEntry(new ConfirmableOutput.Entry(-1, bucket.from(), bucket.to(), encoded.digests(), List.of(new ProvenanceLog.Entry(List.of(pending), bucket.to())), errors, bucket.rows().rowCount(), 1, pending::forkFinalState));
+}
 
     void advanceClock(long nowNanos) {
         if (nowNanos >= nextSampleNanos) {
@@ -97,7 +103,8 @@ final class OutputConfirmer {
         }
         confirmable.removeFirst();
         if (entry.isVouched() && output.confirm(new Span(entry.from(), entry.to()), entry.digests())) {
-            if (successor == null) {
+            Pipeline finalState = entry.finalState().get();
+if (finalState != null) { states.replaceStableState(stable.getProgram(), new RestoredState(stable.getProgram().getStage(), finalState, entry.to())); } else if (successor == null) {
                 states.skipStableOutput(entry.to());
             } else {
                 successor.endStep();

@@ -13,7 +13,7 @@ final class ProvenanceLog {
         private final List<Provenance> provenances;
         private long to;
 
-        private Entry(List<Provenance> provenances, long to) {
+        Entry(List<Provenance> provenances, long to) {
             this.provenances = provenances;
             this.to = to;
         }

@@ -43,7 +43,8 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private final Map<Lane, AnnouncedLane> announcedLanes = new HashMap<>();
     private int nextLaneNumber = LaneEvent.STABLE_ROOT + 1;
     private long outputFrontier = Timestamps.BEGINNING;
-    private boolean isPaused;
+    private long resultFrontier = Timestamps.BEGINNING;
+private boolean isPaused;
     private boolean isClosed;
 
     /** {@code root} has output from {@code outputFrom} on. Unless {@code hasStableRoot}, it lacks all earlier input. */
@@ -94,7 +95,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
         long dueEnd = timeline.findLastSentBy(
                 timeline.getOverdueFrontier(), context.environment().clock().monotonicNanos() - LaneSet.HORIZON / 4);
         lanes.recordDeadline(union.getStreams(), timeline.getLiveFrom(), dueEnd);
-        tickListener = driver::updateLanes;
+        tickListener = () -> { driver.updateLanes(); confirmOutput(); };
         context.ticker().addListener(tickListener);
         context.ticker().requestTick();
     }
@@ -116,7 +117,13 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     }
 
     @Override
-    public void resumeSteps() {
+    public void setResultFrontier(long frontier) { resultFrontier = frontier; }
+
+@Override
+public long getResultFrontier(long stableFrontier) { return resultFrontier; }
+
+@Override
+public void resumeSteps() {
         if (isPaused && log.isWritable()) {
             isPaused = false;
             context.ticker().requestTick();
@@ -160,7 +167,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     }
 
     @Override
-    public void onScanOutput(LaneState state, @Nullable EncodedBucket labeledSpan) {
+    public void onScanOutput(LaneState state, @Nullable EncodedBucket labeledSpan, ErrorCounts errors) {
         List<EncodedBucket> buckets = state.getOperators().takeScanOutput();
         if (buckets.isEmpty()) {
             return;
@@ -181,13 +188,23 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 span.to(),
                 labeledSpan == null,
                 originNanos,
-                label.equals(lane.label) ? null : label,
-                rows));
+                label.equals(lane.label) ? null : label, errors.scanErrorCount(), rows));
+if (labeledSpan != null) { driver.getConfirmer().recordTentativeOutput(lane.number, state, labeledSpan, errors); }
         lane.label = label;
         outputFrontier = Math.max(outputFrontier, span.to());
     }
 
-    private AnnouncedLane getAnnouncedLane(Lane lane) {
+    private void confirmOutput() {
+ ConfirmableOutput confirmable = driver.getConfirmer().getConfirmable();
+ ConfirmableOutput.Entry entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
+ while (!isClosed && entry != null && entry.to() <= union.getStableFrontier() && entry.isVouched()) {
+  log.appendEvent(new LaneEvent.Confirm(entry.laneNumber(), entry.from(), entry.to()));
+  confirmable.removeFirst();
+  entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
+ }
+}
+
+private AnnouncedLane getAnnouncedLane(Lane lane) {
         return Objects.requireNonNull(announcedLanes.get(lane));
     }
 }

@@ -108,9 +108,9 @@ final class StepPolicy {
      * Detects a correction that cannot end: no input is absent any more, no tentative output can be confirmed because its lookback
      * lacks input, and the processing time does not suffice for two lanes.
      */
-    void monitorCatchUp(long committedFrontier, long liveStepNanos) {
+    void monitorCatchUp(long stableFrontier, long committedFrontier, long liveStepNanos) {
         Lane foremost = lanes.getForemostLane();
-        long stableFrontier = lanes.getStableLane().getFrontier();
+        
         if (foremost.getLookbackStart() > stableFrontier
                 || foremost.equals(lanes.getStableLane())
                 || committedFrontier < timeline.getOverdueFrontier()) {

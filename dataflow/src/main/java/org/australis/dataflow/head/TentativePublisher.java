@@ -28,7 +28,7 @@ final class TentativePublisher {
     }
 
     /** Returns false if the stored versions have all input of {@code segment}. */
-    private static boolean storeSegment(Feed feed, Segment segment) {
+    static boolean storeSegment(Feed feed, Segment segment) {
         List<Span> gaps = feed.findGaps(segment.from(), segment.to());
         boolean mayHaveNewInput = !gaps.isEmpty();
         for (Segment stored : feed.read(segment.from(), segment.to())) {

@@ -1,0 +1,177 @@
+package org.australis.dataflow.chain;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Label;
+import org.australis.dataflow.stage.BufferedPipeline;
+import org.australis.dataflow.stage.StableState;
+import org.australis.dataflow.step.EncodedBucket;
+import org.australis.dataflow.step.FragmentProgram;
+import org.australis.engine.Pipeline;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
+/** The lanes of one tree at one stage. Their state and output are a function of the tree's events. */
+final class FollowedLanes {
+    private static final class Lane {
+        final BufferedPipeline pipeline;
+        Label label = Label.STABLE;
+        long stateBytes;
+
+        /** The output that ends at the cursor, if it awaits confirmation. */
+        @Nullable PendingOutput lastOutput;
+
+        Lane(BufferedPipeline pipeline) {
+            this.pipeline = pipeline;
+        }
+    }
+
+    private final ChainContext context;
+    private final LaneTree tree;
+    private final FragmentProgram program;
+    private final LocalReplica replica;
+    private final @Nullable HeldOutput result;
+    private final ChunkRunner runner;
+    private final Map<Integer, Lane> lanes = new TreeMap<>();
+    private final PriorityQueue<PendingOutput> pendingOutputs = new PriorityQueue<>(Comparator.comparingLong(PendingOutput::getFrom));
+    private long frontier = Timestamps.BEGINNING;
+    private Label newestLabel = Label.STABLE;
+
+    /** The last stage passes its output to {@code result}. Any other has none. */
+    FollowedLanes(ChainContext context, LaneTree tree, FragmentProgram program, LocalReplica replica, @Nullable HeldOutput result) {
+        this.context = context;
+        this.tree = tree;
+        this.program = program;
+        this.replica = replica;
+        this.result = result;
+        runner = new ChunkRunner(context, program);
+    }
+
+    /** Returns the end of the newest output. */
+    long getFrontier() {
+        return frontier;
+    }
+
+    Label getNewestLabel() {
+        return newestLabel;
+    }
+
+    long countStateBytes() {
+        return lanes.values().stream().mapToLong(lane -> lane.stateBytes).sum();
+    }
+
+    /** Returns the time at which the stable lane must stop for {@link #tryCopyRoot}, or {@code Timestamps.END}. */
+    long findPendingRootTime() {
+        return tree.hasStableRoot() && !lanes.containsKey(LaneEvent.STABLE_ROOT) ? Math.max(tree.rootTime(), program.start()) : Timestamps.END;
+    }
+
+    /** Takes the root from the stable lane, if that is at its time. */
+    void tryCopyRoot() {
+        long rootTime = findPendingRootTime();
+        StableState stable = replica.getStableState();
+        if (rootTime != Timestamps.END && stable.getCursor() == rootTime && stable.isUsable()) {
+            lanes.put(LaneEvent.STABLE_ROOT, new Lane(new BufferedPipeline(program, stable.getPipeline().fork(), rootTime)));
+            replica.resumeStableLane();
+        }
+    }
+
+    /** Returns the event for the next stage. The future must complete before the next call. */
+    CompletableFuture<LaneEvent> applyEvent(LaneEvent event) {
+        switch (event) {
+            case LaneEvent.Fork fork -> lanes.put(fork.lane(), new Lane(fork.parent() == LaneEvent.EMPTY_STATE
+                    ? new BufferedPipeline(program, null, Math.max(fork.time(), program.start()))
+                    : getLane(fork.parent()).pipeline.createFork()));
+            case LaneEvent.Discard discard -> lanes.remove(discard.lane());
+            case LaneEvent.Confirm confirm -> {
+                while (!pendingOutputs.isEmpty() && pendingOutputs.element().getFrom() < confirm.to()) {
+                    pendingOutputs.remove().resolveWith(confirm);
+                    replica.resumeStableLane();
+                }
+            }
+            case LaneEvent.Step step -> {
+                return beginStep(getLane(step.lane()), step);
+            }
+        }
+        return CompletableFuture.completedFuture(event);
+    }
+
+    /** Frees all state. A running step then fails or is ignored. */
+    void close() {
+        runner.cancelChunk();
+        lanes.clear();
+        pendingOutputs.forEach(output -> output.resolveWith(null));
+        pendingOutputs.clear();
+    }
+
+    private CompletableFuture<LaneEvent> beginStep(Lane lane, LaneEvent.Step step) {
+        if (step.newLabel() != null) {
+            lane.label = step.newLabel().withEntries(tree.route().omittedFragments().stream()
+                    .map(fragment -> context.query()
+                            .describeFragment(MissingInput.Cause.ABSENT, fragment.stage(), fragment.partition())
+                            .withSince(Math.max(tree.rootTime(), replica.getStableState().getOutputFrontier())))
+                    .toList());
+        }
+        // A stable lane that is current computes its output, because consumers would have to fetch a confirmed span.
+        boolean isConfirmable = !step.isWarmUp() && lane.label.isComplete() && !replica.isCurrent();
+        if (lane.lastOutput != null) {
+            lane.lastOutput.setFinalState(isConfirmable ? null : lane.pipeline.createFork());
+            lane.lastOutput = null;
+        }
+        List<LaneEvent.Rows> input = new ArrayList<>();
+        List<LaneEvent.Rows> output = new ArrayList<>();
+        step.rows().forEach(rows -> (rows.consumer().equals(context.fragment()) ? input : output).add(rows));
+        return continueStep(lane, step.withRows(output), input, isConfirmable);
+    }
+
+    /** Adds the output of the remaining chunks to the rows of {@code step}. */
+    private CompletableFuture<LaneEvent> continueStep(Lane lane, LaneEvent.Step step, List<LaneEvent.Rows> input, boolean isConfirmable) {
+        long quotaBytes = context.endpoint().capacities().getFragmentQuotaBytes();
+        if (step.estimateBytes() > quotaBytes) {
+            return CompletableFuture.failedFuture(new AustralisException(AustralisException.Code.LIMIT_EXCEEDED,
+                    "the output of one step exceeds the memory quota of " + quotaBytes + " bytes"));
+        }
+        if (lane.pipeline.getCursor() < step.to()) {
+            return runner.runChunk(lane.pipeline, input, step.to(), result != null || isConfirmable ? lane.label : Label.STABLE)
+                    .thenCompose(chunk -> {
+                        collectChunk(lane, step, chunk, isConfirmable);
+                        return continueStep(lane, step, List.of(), isConfirmable);
+                    });
+        }
+        lane.stateBytes = lane.pipeline.measurePipeline(Pipeline::estimateStateBytes);
+        if (lane.lastOutput != null) {
+            lane.lastOutput.setFinalState(lane.pipeline);
+        }
+        if (!step.isWarmUp() && step.to() >= frontier) {
+            frontier = step.to();
+            newestLabel = lane.label;
+        }
+        return CompletableFuture.completedFuture(step);
+    }
+
+    private void collectChunk(Lane lane, LaneEvent.Step step, ChunkRunner.Chunk chunk, boolean isConfirmable) {
+        EncodedBucket output = chunk.output();
+        if (result == null) {
+            step.rows().addAll(context.graph().addressRows(new QueryPlan.StageInput(false, context.fragment().stage()), output));
+        } else if (!step.isWarmUp()) {
+            result.addBucket(tree.route(), output, step.originNanos());
+        }
+        if (isConfirmable) {
+            lane.lastOutput = new PendingOutput(step.lane(), output.bucket().from(), output.bucket().to());
+            pendingOutputs.add(lane.lastOutput);
+            boolean countsScanErrors = context.fragment().equals(PlanFragment.FIRST) && output.bucket().to() == step.to();
+            replica.addPendingOutput(output, lane.lastOutput, countsScanErrors ? step.scanErrorCount() : 0, chunk.errorCount());
+        }
+    }
+
+    private Lane getLane(int number) {
+        return Objects.requireNonNull(lanes.get(number));
+    }
+}
