@@ -175,7 +175,7 @@ private final DemandRule demandRule;
         stageSender.sendTrees(stageOffer);
         head.resumeSteps();
         if (result != null) {
-            result.publishDueOutput(replica, !isCurrent());
+            result.publishDueOutput(replica, stageOffer);
         }
         return followers.values().stream().anyMatch(TreeFollower::hasNextEvent);
     }

@@ -36,7 +36,7 @@ final class ChunkRunner {
         int rowCount = input.stream().mapToInt(rows -> rows.segment().getRowCount()).sum();
         StepResources resources = context.resources();
         resources.meter().recordStep(new WorkMeter.Step(
-                program.name(), WorkMeter.Purpose.TENTATIVE, pipeline.getCursor(), limit, rowCount));
+                program.name(), false, WorkMeter.Purpose.TENTATIVE, pipeline.getCursor(), limit, rowCount));
         runningPipeline = pipeline.getPipeline();
         Supplier<Optional<Chunk>> computation = () -> computeChunk(pipeline, input, limit, label, false);
         CompletableFuture<Optional<Chunk>> attempt = context.endpoint().scheduler().canRunOnLoop(cost.estimateNanos(rowCount))

@@ -196,6 +196,7 @@ long frontier = getStableState().getOutputFrontier();
         LaneState stable = states.getStableState();
         Map<Integer, InputRows> rowsByPort = new TreeMap<>();
         if (stable.getCursor() < plan.limit()) {
+            producers.advanceTo(stable.getCursor());
             producers
                     .read(stable.getCursor(), plan.limit())
                     .forEach((port, segments) -> rowsByPort.put(
