@@ -29,9 +29,11 @@ record ChainContext(
         return 5 * endpoint.timeouts().sessionTimeoutNanos();
     }
 
-    boolean isLastStage() { return fragment.stage() == graph.plan().stages().size() - 1; }
+    boolean isLastStage() {
+        return fragment.stage() == graph.plan().stages().size() - 1;
+    }
 
-FragmentId toFragmentId(PlanFragment other) {
+    FragmentId toFragmentId(PlanFragment other) {
         return new FragmentId(query.getEntry().id(), other.stage(), other.partition());
     }
 

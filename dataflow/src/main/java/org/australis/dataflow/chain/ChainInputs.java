@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** A replica's sessions to all replicas of its producers and adjacent heads. It combines their offers. */
@@ -50,15 +51,25 @@ final class ChainInputs {
         receivers.forEach(receiver -> receiver.sendMessage(message));
     }
 
-    /** Returns whether each producer has a reachable replica whose stable output is current. */
-    boolean areProducersCurrent() {
-        return producers.stream().allMatch(producer -> streamOffers(producer).anyMatch(LaneMessage.Offer::isCurrent));
+    /** Returns the worst of {@code own} and the timeliness of each producer's best replica. */
+    Timeliness combineTimeliness(Timeliness own) {
+        return producers.stream()
+                .map(producer -> streamOffers(producer)
+                        .map(LaneMessage.Offer::timeliness)
+                        .min(Comparator.naturalOrder())
+                        .orElse(Timeliness.BLOCKED))
+                .reduce(own, BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
     /** Returns whether there are several producers, whose reachable replicas may belong to different chains. */
-boolean hasDividedProducers() { return producers.size() > 1 && producers.stream().flatMap(this::streamOffers).anyMatch(offer -> offer.routes().isEmpty()); }
+    boolean hasDividedProducers() {
+        return producers.size() > 1
+                && producers.stream()
+                        .flatMap(this::streamOffers)
+                        .anyMatch(offer -> offer.routes().isEmpty());
+    }
 
-/** Returns the route with the fewest omissions from each head that reaches this replica. */
+    /** Returns the route with the fewest omissions from each head that reaches this replica. */
     List<Route> listRoutes() {
         return Stream.concat(
                         adjacentHeads.stream().flatMap(this::streamRoutes),

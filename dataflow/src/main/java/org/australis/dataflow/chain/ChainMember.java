@@ -3,20 +3,18 @@ package org.australis.dataflow.chain;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Label;
-import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.step.FragmentProgram;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's part in the lane protocol: it follows the trees that reach it, offers them to its consumers, and may be a head. */
 public final class ChainMember {
-    
 
     private final ChainContext context;
     private final FragmentProgram program;
@@ -26,17 +24,17 @@ public final class ChainMember {
     private final LaneSender headSender;
     private final LaneSender stageSender;
     private final HeadRole head;
-private final DemandRule demandRule;
+    private final DemandRule demandRule;
 
     /** Null except in the last stage. */
     private final @Nullable HeldOutput result;
 
-    private final Map<Long, TreeFollower> followers = new LinkedHashMap<>();
+    private final SequencedMap<Long, TreeFollower> followers = new LinkedHashMap<>();
     private LaneMessage.Offer headOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Offer stageOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Demand demand = LaneMessage.Demand.NONE;
     private boolean hadScanInput;
-    
+
     private boolean areOffersStale = true;
     private boolean isUpdateScheduled;
     private boolean isClosed;
@@ -54,10 +52,9 @@ private final DemandRule demandRule;
         headSender = new LaneSender(context, this::invalidateOffers);
         stageSender = new LaneSender(context, this::invalidateOffers);
         head = new HeadRole(context, replica, headSender);
-        result = context.isLastStage()
-                ? new HeldOutput(context)
-                : null;
-        demandRule = new DemandRule(context); }
+        result = context.isLastStage() ? new HeldOutput(context) : null;
+        demandRule = new DemandRule(context);
+    }
 
     /** Connects to the replicas that the catalog lists. */
     public void updateReplicas() {
@@ -70,7 +67,8 @@ private final DemandRule demandRule;
         inputs.getReceivers().forEach(LaneReceiver::checkReachability);
         if (!isCurrent()
                 || !followers.isEmpty()
-                || replica.getCondition() != LocalReplica.Condition.CURRENT
+                || replica.getTimeliness() != Timeliness.CURRENT
+                || replica.isStalled()
                 || replica.hasScanInput() != hadScanInput) {
             invalidateOffers();
         }
@@ -78,14 +76,15 @@ private final DemandRule demandRule;
 
     /** Returns whether the stable output meets its deadline on some path through all stages up to this replica. */
     public boolean isCurrent() {
-        return stageOffer.isCurrent();
+        return stageOffer.timeliness() == Timeliness.CURRENT;
     }
 
     /** Returns the label of the newest tentative output, or {@link Label#STABLE} if none is needed or beyond the stable output. */
     public Label findNewestLabel() {
         long stableFrontier = replica.getStableState().getOutputFrontier();
         return followers.values().stream()
-                .map(TreeFollower::getLanes).filter(lanes -> !isCurrent() && lanes.getFrontier() > stableFrontier)
+                .map(TreeFollower::getLanes)
+                .filter(lanes -> !isCurrent() && lanes.getFrontier() > stableFrontier)
                 .max(Comparator.comparingLong(FollowedLanes::getFrontier))
                 .map(FollowedLanes::getNewestLabel)
                 .orElse(Label.STABLE);
@@ -95,7 +94,8 @@ private final DemandRule demandRule;
     public long findRootLimit(long cursor) {
         long limit = Timestamps.END;
         for (TreeFollower follower : followers.values()) {
-            long rootTime = follower.hasEnded() ? Timestamps.END : follower.getLanes().findPendingRootTime();
+            long rootTime =
+                    follower.hasEnded() ? Timestamps.END : follower.getLanes().findPendingRootTime();
             limit = rootTime >= cursor ? Math.min(limit, rootTime) : limit;
         }
         return limit;
@@ -114,6 +114,17 @@ private final DemandRule demandRule;
     /** Tells the other replicas of the stages without producers up to which time this one could advance its stable lane. */
     public void announceCommittedFrontier(long frontier) {
         headSender.sendCommittedFrontier(frontier);
+    }
+
+    /** Returns whether tentative output is late for lack of processing time at this replica. */
+    public boolean hasOverdueStep() {
+        long originNanos = context.getNowNanos()
+                - context.query()
+                        .getEntry()
+                        .stages()
+                        .get(context.fragment().stage())
+                        .deadlineNanos();
+        return followers.values().stream().anyMatch(follower -> follower.hasQueuedStepBefore(originNanos));
     }
 
     public long countStateBytes() {
@@ -170,7 +181,13 @@ private final DemandRule demandRule;
             areOffersStale = false;
             updateOffers();
         }
-        for (TreeFollower follower : followers.values()) { follower.applyNextEvent(replica.getStableState().getOutputFrontier()); }
+        for (TreeFollower follower : followers.values()) {
+            if (follower.tryApplyEvent(replica.getStableState().getOutputFrontier())) {
+                // A task runs one step, and the trees take turns.
+                followers.putLast(follower.getTree().id(), follower);
+                break;
+            }
+        }
         headSender.sendTrees(headOffer);
         stageSender.sendTrees(stageOffer);
         head.resumeSteps();
@@ -190,33 +207,48 @@ private final DemandRule demandRule;
         removeFollowers(follower ->
                 follower.checkExpiry(stableFrontier) && !headOffer.trees().contains(follower.getTree()));
         LaneMessage.Demand consumerDemand = stageSender.collectDemand();
-selectStandbys(routes, consumerDemand.needsAllTrees());
-List<LaneTree> viableTrees = listTrees(TreeFollower::isViable);
-        boolean isCurrent = switch (replica.getCondition()) {
-            case COMPLETE -> true;
-            case CURRENT -> inputs.areProducersCurrent() && (result == null || !result.isOverdue(stableFrontier));
-            case BEHIND, LATE -> false;
-        };
-        
+        selectStandbys(routes, consumerDemand.needsAllTrees());
+        List<LaneTree> viableTrees = listTrees(TreeFollower::isViable);
+
         stageOffer = new LaneMessage.Offer(
-                isCurrent,
+                findTimeliness(stableFrontier),
                 routes,
                 listTrees(follower -> !follower.hasEnded()),
                 viableTrees.stream().map(LaneTree::id).toList());
-        LaneMessage.Demand newDemand = consumerDemand.addDemand(demandRule.computeDemand(stageOffer, viableTrees, inputs.hasDividedProducers(), stableFrontier));
+        LaneMessage.Demand newDemand = consumerDemand.addDemand(
+                demandRule.computeDemand(stageOffer, viableTrees, inputs.hasDividedProducers(), stableFrontier));
         if (!newDemand.equals(demand)) {
             demand = newDemand;
             inputs.sendToAll(demand);
         }
     }
 
-    /** While the head of this replica's chain has a viable tree with a stable root, those of the other heads would repeat its work. */
-private void selectStandbys(List<Route> routes, boolean needsAllTrees) {
- boolean hasOwnTree = !needsAllTrees && followers.values().stream().anyMatch(follower -> follower.getTree().hasStableRoot() && demandRule.isOwnChain(follower.getTree()) && follower.getTree().hasActiveHead(routes) && follower.isViable());
- for (TreeFollower follower : followers.values()) { follower.setStandby(hasOwnTree && follower.getTree().hasStableRoot() && !demandRule.isOwnChain(follower.getTree())); }
-}
+    private Timeliness findTimeliness(long stableFrontier) {
+        if (replica.hasAllInput()) {
+            return Timeliness.CURRENT;
+        }
+        Timeliness timeliness =
+                replica.isStalled() ? Timeliness.BLOCKED : inputs.combineTimeliness(replica.getTimeliness());
+        return timeliness == Timeliness.CURRENT && result != null && result.isOverdue(stableFrontier)
+                ? Timeliness.DELAYED
+                : timeliness;
+    }
 
-private List<LaneTree> listTrees(Predicate<TreeFollower> filter) {
+    /** While the head of this replica's chain has a viable tree with a stable root, those of the other heads would repeat its work. */
+    private void selectStandbys(List<Route> routes, boolean needsAllTrees) {
+        boolean hasOwnTree = !needsAllTrees
+                && followers.values().stream()
+                        .anyMatch(follower -> follower.getTree().hasStableRoot()
+                                && demandRule.isOwnChain(follower.getTree())
+                                && follower.getTree().hasActiveHead(routes)
+                                && follower.isViable());
+        for (TreeFollower follower : followers.values()) {
+            follower.setStandby(
+                    hasOwnTree && follower.getTree().hasStableRoot() && !demandRule.isOwnChain(follower.getTree()));
+        }
+    }
+
+    private List<LaneTree> listTrees(Predicate<TreeFollower> filter) {
         return followers.values().stream()
                 .filter(filter)
                 .map(TreeFollower::getTree)
@@ -226,7 +258,13 @@ private List<LaneTree> listTrees(Predicate<TreeFollower> filter) {
     private void addFollowers(List<LaneTree> trees) {
         for (LaneTree tree : trees) {
             followers.computeIfAbsent(
-                    tree.id(), id -> new TreeFollower(context, tree, inputs, new FollowedLanes(context, tree, program, replica, result), stageSender.openLog(id)));
+                    tree.id(),
+                    id -> new TreeFollower(
+                            context,
+                            tree,
+                            inputs,
+                            new FollowedLanes(context, tree, program, replica, result),
+                            stageSender.openLog(id)));
         }
     }
 

@@ -2,6 +2,7 @@ package org.australis.dataflow.chain;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.australis.dataflow.feed.Label;
@@ -14,7 +15,6 @@ import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
 import org.australis.engine.Pipeline;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CancellationException;
 
 /** Computes the chunks of one tree's steps at a stage, one at a time: short ones on the event loop, and others on a worker. */
 final class ChunkRunner {
@@ -23,29 +23,41 @@ final class ChunkRunner {
 
     private final ChainContext context;
     private final FragmentProgram program;
+    private final boolean continuesScanSteps;
     private final StepCostEstimator cost = new StepCostEstimator();
     private @Nullable Pipeline runningPipeline;
 
-    ChunkRunner(ChainContext context, FragmentProgram program) {
+    /** If {@code continuesScanSteps}, each step is the second half of one that this replica has measured as the head. */
+    ChunkRunner(ChainContext context, FragmentProgram program, boolean continuesScanSteps) {
+        this.continuesScanSteps = continuesScanSteps;
         this.context = context;
         this.program = program;
     }
 
     /** Adds {@code input} to {@code pipeline}, and advances it by one chunk towards {@code limit}. */
     CompletableFuture<Chunk> runChunk(BufferedPipeline pipeline, List<LaneEvent.Rows> input, long limit, Label label) {
-        int rowCount = input.stream().mapToInt(rows -> rows.segment().getRowCount()).sum();
+        int rowCount =
+                input.stream().mapToInt(rows -> rows.segment().getRowCount()).sum();
         StepResources resources = context.resources();
-        resources.meter().recordStep(new WorkMeter.Step(
-                program.name(), false, WorkMeter.Purpose.TENTATIVE, pipeline.getCursor(), limit, rowCount));
+        if (!continuesScanSteps) {
+            resources
+                    .meter()
+                    .recordStep(new WorkMeter.Step(
+                            program.name(), false, WorkMeter.Purpose.TENTATIVE, pipeline.getCursor(), limit, rowCount));
+        }
         runningPipeline = pipeline.getPipeline();
         Supplier<Optional<Chunk>> computation = () -> computeChunk(pipeline, input, limit, label, false);
-        CompletableFuture<Optional<Chunk>> attempt = context.endpoint().scheduler().canRunOnLoop(cost.estimateNanos(rowCount))
-                ? CompletableFuture.supplyAsync(computation, Runnable::run)
-                : resources.liveSlots().runInSlot(context.getNowNanos(), computation);
+        CompletableFuture<Optional<Chunk>> attempt =
+                context.endpoint().scheduler().canRunOnLoop(cost.estimateNanos(rowCount))
+                        ? CompletableFuture.supplyAsync(computation, Runnable::run)
+                        : resources.liveSlots().runInSlot(context.getNowNanos(), computation);
         return attempt.thenCompose(chunk -> chunk.isPresent()
                         ? CompletableFuture.completedFuture(chunk)
-                        : resources.largeOutputSlots()
-                                .runInSlot(context.getNowNanos(), () -> computeChunk(pipeline, List.of(), limit, label, true)))
+                        : resources
+                                .largeOutputSlots()
+                                .runInSlot(
+                                        context.getNowNanos(),
+                                        () -> computeChunk(pipeline, List.of(), limit, label, true)))
                 .thenApply(chunk -> {
                     if (runningPipeline == null) {
                         throw new CancellationException("the chunk of " + program.name() + " was cancelled");

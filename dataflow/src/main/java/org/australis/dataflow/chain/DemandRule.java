@@ -3,10 +3,11 @@ package org.australis.dataflow.chain;
 import java.util.Comparator;
 import java.util.List;
 import org.australis.core.time.Timestamps;
+
 /** Decides which trees one replica runs, and what it demands from its producers. */
 final class DemandRule {
     private final ChainContext context;
-    private long lastCurrentNanos;
+    private long blockedSinceNanos = Long.MAX_VALUE;
 
     /** Whether it has lacked a viable tree since it was last current. */
     private boolean hasLackedTree;
@@ -16,44 +17,49 @@ final class DemandRule {
 
     DemandRule(ChainContext context) {
         this.context = context;
-        lastCurrentNanos = context.getNowNanos();
     }
 
     /** Returns whether the head of {@code tree} and this replica have the same index among the replicas of their fragments. */
     boolean isOwnChain(LaneTree tree) {
-        return findChain(tree.route().headFragment(), tree.route().headNode()) == findChain(context.fragment(), context.endpoint().name());
+        return findChain(tree.route().headFragment(), tree.route().headNode())
+                == findChain(context.fragment(), context.endpoint().name());
     }
 
     /**
      * Returns the replica's own demand, given its {@code offer} with {@code viableTrees}. The last stage keeps the best of them, and
      * requests one on a best route that none of them covers.
      */
-    LaneMessage.Demand computeDemand(LaneMessage.Offer offer, List<LaneTree> viableTrees, boolean hasDividedProducers, long stableFrontier) {
+    LaneMessage.Demand computeDemand(
+            LaneMessage.Offer offer, List<LaneTree> viableTrees, boolean hasDividedProducers, long stableFrontier) {
         long now = context.getNowNanos();
-        if (offer.isCurrent() || !context.isLastStage()) {
-            lastCurrentNanos = Long.MAX_VALUE;
+        blockedSinceNanos =
+                offer.timeliness() == Timeliness.BLOCKED ? Math.min(blockedSinceNanos, now) : Long.MAX_VALUE;
+        if (offer.timeliness() == Timeliness.CURRENT || !context.isLastStage()) {
             hasLackedTree = false;
             return new LaneMessage.Demand(List.of(), List.of(), hasDividedProducers, Timestamps.BEGINNING);
         }
-        lastCurrentNanos = Math.min(lastCurrentNanos, now);
+
         List<Route> routes = offer.routes();
-        List<LaneTree> advancingTrees = viableTrees.stream().filter(tree -> tree.hasActiveHead(routes)).toList();
+        List<LaneTree> advancingTrees =
+                viableTrees.stream().filter(tree -> tree.hasActiveHead(routes)).toList();
         List<Route> requests = routes.stream()
-                .filter(route -> now - lastCurrentNanos > context.getSlackNanos()
+                .filter(route -> now - context.getSlackNanos() > blockedSinceNanos
                         && route.isMinimalAmong(routes)
-                        && advancingTrees.stream().noneMatch(tree -> tree.route().coversRoute(route)))
+                        && advancingTrees.stream()
+                                .noneMatch(tree -> tree.route().coversRoute(route)))
                 .sorted(Comparator.comparing(Route::headFragment).thenComparing(Route::headNode))
                 .limit(1)
                 .toList();
         hasLackedTree |= !requests.isEmpty();
-        
+
         if (now >= nextReportNanos) {
             nextReportNanos = now + context.endpoint().timeouts().sessionTimeoutNanos() / 3;
             reportedFrontier = stableFrontier;
         }
         return new LaneMessage.Demand(
                 viableTrees.stream()
-                        .filter(tree -> tree.route().isMinimalAmong(routes) && advancingTrees.stream().noneMatch(other -> other.supersedesTree(tree)))
+                        .filter(tree -> tree.route().isMinimalAmong(routes)
+                                && advancingTrees.stream().noneMatch(other -> other.supersedesTree(tree)))
                         .map(LaneTree::id)
                         .toList(),
                 requests,
@@ -62,6 +68,8 @@ final class DemandRule {
     }
 
     private int findChain(PlanFragment fragment, String node) {
-        return context.query().getReplicas(fragment.stage(), fragment.partition()).indexOf(node);
+        return context.query()
+                .getReplicas(fragment.stage(), fragment.partition())
+                .indexOf(node);
     }
 }

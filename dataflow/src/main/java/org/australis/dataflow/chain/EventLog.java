@@ -33,7 +33,9 @@ public final class EventLog {
     private static final class Cursor {
         final LongArrayFIFOQueue unacknowledgedSizes = new LongArrayFIFOQueue();
         long unacknowledgedBytes;
-        long nextSequence; boolean isActive = true; }
+        long nextSequence;
+        boolean isActive = true;
+    }
 
     private final Memory memory;
     private final Clock clock;
@@ -79,7 +81,9 @@ public final class EventLog {
     }
 
     /** {@code sequence} is beyond what was sent if the subscriber has those events from another replica. */
-    void recordAcknowledgement(LaneSender.Subscriber subscriber, long sequence, boolean isActive) { Cursor cursor = getCursor(subscriber); cursor.isActive = isActive;
+    void recordAcknowledgement(LaneSender.Subscriber subscriber, long sequence, boolean isActive) {
+        Cursor cursor = getCursor(subscriber);
+        cursor.isActive = isActive;
         while (cursor.unacknowledgedSizes.size() > Math.max(0, cursor.nextSequence - sequence)) {
             cursor.unacknowledgedBytes -= cursor.unacknowledgedSizes.dequeueLong();
         }
@@ -89,7 +93,8 @@ public final class EventLog {
     /** Sends {@code subscriber} its next events, as far as its window and its connection allow. */
     void sendEvents(long treeId, LaneSender.Subscriber subscriber) {
         Cursor cursor = getCursor(subscriber);
-        while (cursor.nextSequence >= firstSequence
+        while (cursor.isActive
+                && cursor.nextSequence >= firstSequence
                 && cursor.nextSequence < getEndSequence()
                 && cursor.unacknowledgedBytes < memory.getWindowBytes()
                 && subscriber.isWritable()) {

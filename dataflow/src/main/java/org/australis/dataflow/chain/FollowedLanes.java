@@ -19,6 +19,7 @@ import org.australis.engine.Pipeline;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
+
 /** The lanes of one tree at one stage. Their state and output are a function of the tree's events. */
 final class FollowedLanes {
     private static final class Lane {
@@ -27,7 +28,8 @@ final class FollowedLanes {
         long stateBytes;
 
         /** The output that ends at the cursor, if it awaits confirmation. */
-        @Nullable PendingOutput lastOutput;
+        @Nullable
+        PendingOutput lastOutput;
 
         Lane(BufferedPipeline pipeline) {
             this.pipeline = pipeline;
@@ -41,18 +43,24 @@ final class FollowedLanes {
     private final @Nullable HeldOutput result;
     private final ChunkRunner runner;
     private final Map<Integer, Lane> lanes = new TreeMap<>();
-    private final PriorityQueue<PendingOutput> pendingOutputs = new PriorityQueue<>(Comparator.comparingLong(PendingOutput::getFrom));
+    private final PriorityQueue<PendingOutput> pendingOutputs =
+            new PriorityQueue<>(Comparator.comparingLong(PendingOutput::getFrom));
     private long frontier = Timestamps.BEGINNING;
     private Label newestLabel = Label.STABLE;
 
     /** The last stage passes its output to {@code result}. Any other has none. */
-    FollowedLanes(ChainContext context, LaneTree tree, FragmentProgram program, LocalReplica replica, @Nullable HeldOutput result) {
+    FollowedLanes(
+            ChainContext context,
+            LaneTree tree,
+            FragmentProgram program,
+            LocalReplica replica,
+            @Nullable HeldOutput result) {
         this.context = context;
         this.tree = tree;
         this.program = program;
         this.replica = replica;
         this.result = result;
-        runner = new ChunkRunner(context, program);
+        runner = new ChunkRunner(context, program, tree.route().headFragment().equals(context.fragment()));
     }
 
     /** Returns the end of the newest output. */
@@ -70,7 +78,9 @@ final class FollowedLanes {
 
     /** Returns the time at which the stable lane must stop for {@link #tryCopyRoot}, or {@code Timestamps.END}. */
     long findPendingRootTime() {
-        return tree.hasStableRoot() && !lanes.containsKey(LaneEvent.STABLE_ROOT) ? Math.max(tree.rootTime(), program.start()) : Timestamps.END;
+        return tree.hasStableRoot() && !lanes.containsKey(LaneEvent.STABLE_ROOT)
+                ? Math.max(tree.rootTime(), program.start())
+                : Timestamps.END;
     }
 
     /** Takes the root from the stable lane, if that is at its time. */
@@ -78,7 +88,9 @@ final class FollowedLanes {
         long rootTime = findPendingRootTime();
         StableState stable = replica.getStableState();
         if (rootTime != Timestamps.END && stable.getCursor() == rootTime && stable.isUsable()) {
-            lanes.put(LaneEvent.STABLE_ROOT, new Lane(new BufferedPipeline(program, stable.getPipeline().fork(), rootTime)));
+            lanes.put(
+                    LaneEvent.STABLE_ROOT,
+                    new Lane(new BufferedPipeline(program, stable.getPipeline().fork(), rootTime)));
             replica.resumeStableLane();
         }
     }
@@ -86,9 +98,13 @@ final class FollowedLanes {
     /** Returns the event for the next stage. The future must complete before the next call. */
     CompletableFuture<LaneEvent> applyEvent(LaneEvent event) {
         switch (event) {
-            case LaneEvent.Fork fork -> lanes.put(fork.lane(), new Lane(fork.parent() == LaneEvent.EMPTY_STATE
-                    ? new BufferedPipeline(program, null, Math.max(fork.time(), program.start()))
-                    : getLane(fork.parent()).pipeline.createFork()));
+            case LaneEvent.Fork fork ->
+                lanes.put(
+                        fork.lane(),
+                        new Lane(
+                                fork.parent() == LaneEvent.EMPTY_STATE
+                                        ? new BufferedPipeline(program, null, Math.max(fork.time(), program.start()))
+                                        : getLane(fork.parent()).pipeline.createFork()));
             case LaneEvent.Discard discard -> lanes.remove(discard.lane());
             case LaneEvent.Confirm confirm -> {
                 while (!pendingOutputs.isEmpty() && pendingOutputs.element().getFrom() < confirm.to()) {
@@ -113,11 +129,14 @@ final class FollowedLanes {
 
     private CompletableFuture<LaneEvent> beginStep(Lane lane, LaneEvent.Step step) {
         if (step.newLabel() != null) {
-            lane.label = step.newLabel().withEntries(tree.route().omittedFragments().stream()
-                    .map(fragment -> context.query()
-                            .describeFragment(MissingInput.Cause.ABSENT, fragment.stage(), fragment.partition())
-                            .withSince(Math.max(tree.rootTime(), replica.getStableState().getOutputFrontier())))
-                    .toList());
+            lane.label = step.newLabel()
+                    .withEntries(tree.route().omittedFragments().stream()
+                            .map(fragment -> context.query()
+                                    .describeFragment(MissingInput.Cause.ABSENT, fragment.stage(), fragment.partition())
+                                    .withSince(Math.max(
+                                            tree.rootTime(),
+                                            replica.getStableState().getOutputFrontier())))
+                            .toList());
         }
         // A stable lane that is current computes its output, because consumers would have to fetch a confirmed span.
         boolean isConfirmable = !step.isWarmUp() && lane.label.isComplete() && !replica.isCurrent();
@@ -132,14 +151,20 @@ final class FollowedLanes {
     }
 
     /** Adds the output of the remaining chunks to the rows of {@code step}. */
-    private CompletableFuture<LaneEvent> continueStep(Lane lane, LaneEvent.Step step, List<LaneEvent.Rows> input, boolean isConfirmable) {
+    private CompletableFuture<LaneEvent> continueStep(
+            Lane lane, LaneEvent.Step step, List<LaneEvent.Rows> input, boolean isConfirmable) {
         long quotaBytes = context.endpoint().capacities().getFragmentQuotaBytes();
         if (step.estimateBytes() > quotaBytes) {
-            return CompletableFuture.failedFuture(new AustralisException(AustralisException.Code.LIMIT_EXCEEDED,
+            return CompletableFuture.failedFuture(new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
                     "the output of one step exceeds the memory quota of " + quotaBytes + " bytes"));
         }
         if (lane.pipeline.getCursor() < step.to()) {
-            return runner.runChunk(lane.pipeline, input, step.to(), result != null || isConfirmable ? lane.label : Label.STABLE)
+            return runner.runChunk(
+                            lane.pipeline,
+                            input,
+                            step.to(),
+                            result != null || isConfirmable ? lane.label : Label.STABLE)
                     .thenCompose(chunk -> {
                         collectChunk(lane, step, chunk, isConfirmable);
                         return continueStep(lane, step, List.of(), isConfirmable);
@@ -159,15 +184,23 @@ final class FollowedLanes {
     private void collectChunk(Lane lane, LaneEvent.Step step, ChunkRunner.Chunk chunk, boolean isConfirmable) {
         EncodedBucket output = chunk.output();
         if (result == null) {
-            step.rows().addAll(context.graph().addressRows(new QueryPlan.StageInput(false, context.fragment().stage()), output));
+            step.rows()
+                    .addAll(context.graph()
+                            .addressRows(
+                                    new QueryPlan.StageInput(
+                                            false, context.fragment().stage()),
+                                    output));
         } else if (!step.isWarmUp()) {
             result.addBucket(tree.route(), output, step.originNanos());
         }
         if (isConfirmable) {
-            lane.lastOutput = new PendingOutput(step.lane(), output.bucket().from(), output.bucket().to());
+            lane.lastOutput = new PendingOutput(
+                    step.lane(), output.bucket().from(), output.bucket().to());
             pendingOutputs.add(lane.lastOutput);
-            boolean countsScanErrors = context.fragment().equals(PlanFragment.FIRST) && output.bucket().to() == step.to();
-            replica.addPendingOutput(output, lane.lastOutput, countsScanErrors ? step.scanErrorCount() : 0, chunk.errorCount());
+            boolean countsScanErrors = context.fragment().equals(PlanFragment.FIRST)
+                    && output.bucket().to() == step.to();
+            replica.addPendingOutput(
+                    output, lane.lastOutput, countsScanErrors ? step.scanErrorCount() : 0, chunk.errorCount());
         }
     }
 

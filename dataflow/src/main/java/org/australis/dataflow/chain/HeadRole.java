@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts and ends the trees of which a replica is the head. */
 final class HeadRole {
+    private static final Logger LOG = LoggerFactory.getLogger(HeadRole.class);
+
     private static final class OwnTree {
         final LaneTree tree;
         final LocalReplica.TreeDriver driver;
@@ -47,9 +51,11 @@ final class HeadRole {
     LaneMessage.Offer updateTrees(List<Route> routes) {
         long now = context.getNowNanos();
         closeTrees(own -> own.driver.hasEnded());
-        if (!context.fragment().equals(PlanFragment.FIRST) || replica.getCondition() != LocalReplica.Condition.LATE) {
+        if (!context.fragment().equals(PlanFragment.FIRST)
+                || replica.getTimeliness() == Timeliness.CURRENT
+                || replica.hasAllInput()) {
             mainTree = null;
-        } else if (!trees.contains(mainTree)) {
+        } else if (!trees.contains(mainTree) && replica.getTimeliness() == Timeliness.BLOCKED) {
             mainTree = findOrStartTree(ownRoute, true);
         }
         boolean isHead = replica.hasScanInput()
@@ -61,14 +67,13 @@ final class HeadRole {
             }
         }
         for (OwnTree own : trees) {
-            own.driver.setResultFrontier(demand.resultFrontier());
-if (own.equals(mainTree) || demand.usedTreeIds().contains(own.tree.id())) {
-                own.lastUseNanos = now;
-            }
+            boolean isUsed = own.equals(mainTree) || demand.usedTreeIds().contains(own.tree.id());
+            own.lastUseNanos = isUsed ? now : own.lastUseNanos;
+            own.driver.setDemand(isUsed || demand.requests().contains(own.tree.route()), demand.resultFrontier());
         }
         closeTrees(own -> now - own.lastUseNanos > demandTimeoutNanos);
         return new LaneMessage.Offer(
-                false,
+                Timeliness.BLOCKED,
                 isHead ? List.of(ownRoute) : List.of(),
                 trees.stream().map(own -> own.tree).toList(),
                 trees.stream().map(own -> own.tree.id()).toList());
@@ -98,6 +103,7 @@ if (own.equals(mainTree) || demand.usedTreeIds().contains(own.tree.id())) {
             return null;
         }
         trees.add(new OwnTree(new LaneTree(id, route, hasStableRoot, driver.getRootTime()), driver, now));
+        LOG.debug("{} starts {}", context.query().getEntry().name(), trees.getLast().tree);
         return trees.getLast();
     }
 

@@ -46,7 +46,7 @@ final class HeldOutput {
         long byteCount = 0;
         for (Entry entry : entries) {
             byteCount += entry.bucket().segments().getFirst().estimateBytes();
-            isDue |= !condition.isCurrent() && entry.originNanos() == OriginTimeline.NO_ORIGIN;
+            isDue |= condition.timeliness() != Timeliness.CURRENT && entry.originNanos() == OriginTimeline.NO_ORIGIN;
         }
         if (isDue || byteCount > context.logMemory().getWindowBytes()) {
             entries.forEach(entry -> replica.publishTentative(entry.bucket(), entry.originNanos()));

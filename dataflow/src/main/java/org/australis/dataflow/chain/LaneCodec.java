@@ -21,7 +21,11 @@ final class LaneCodec {
         ACKNOWLEDGEMENT,
         OFFER,
         COMMITTED_FRONTIER,
-        FORK, STEP, CONFIRM, DISCARD }
+        FORK,
+        STEP,
+        CONFIRM,
+        DISCARD
+    }
 
     private static final Type[] TYPES = Type.values();
 
@@ -46,11 +50,17 @@ final class LaneCodec {
         return switch (type) {
             case SUBSCRIBE ->
                 new LaneMessage.Subscribe(FragmentId.read(reader), reader.readBoolean(), PlanFragment.read(reader));
-            case DEMAND -> new LaneMessage.Demand(reader.readList(WireReader::readLong), reader.readList(Route::read), reader.readBoolean(), reader.readLong());
-            case ACKNOWLEDGEMENT -> new LaneMessage.Acknowledgement(reader.readLong(), reader.readVarLong(), reader.readBoolean());
+            case DEMAND ->
+                new LaneMessage.Demand(
+                        reader.readList(WireReader::readLong),
+                        reader.readList(Route::read),
+                        reader.readBoolean(),
+                        reader.readLong());
+            case ACKNOWLEDGEMENT ->
+                new LaneMessage.Acknowledgement(reader.readLong(), reader.readVarLong(), reader.readBoolean());
             case OFFER ->
                 new LaneMessage.Offer(
-                        reader.readBoolean(),
+                        reader.readEnum(Timeliness.values()),
                         reader.readList(Route::read),
                         reader.readList(LaneTree::read),
                         reader.readList(WireReader::readLong));
@@ -72,16 +82,19 @@ final class LaneCodec {
             case LaneMessage.Demand demand -> {
                 MessageHeader.writeType(writer, Type.DEMAND);
                 writer.writeList(demand.usedTreeIds(), WireWriter::writeLong);
-                writer.writeList(demand.requests(), (_, route) -> route.write(writer)); writer.writeBoolean(demand.needsAllTrees()); writer.writeLong(demand.resultFrontier());
+                writer.writeList(demand.requests(), (_, route) -> route.write(writer));
+                writer.writeBoolean(demand.needsAllTrees());
+                writer.writeLong(demand.resultFrontier());
             }
             case LaneMessage.Acknowledgement acknowledgement -> {
                 MessageHeader.writeType(writer, Type.ACKNOWLEDGEMENT);
                 writer.writeLong(acknowledgement.treeId());
-                writer.writeVarLong(acknowledgement.nextSequence()); writer.writeBoolean(acknowledgement.isActive());
+                writer.writeVarLong(acknowledgement.nextSequence());
+                writer.writeBoolean(acknowledgement.isActive());
             }
             case LaneMessage.Offer offer -> {
                 MessageHeader.writeType(writer, Type.OFFER);
-                writer.writeBoolean(offer.isCurrent());
+                writer.writeEnum(offer.timeliness());
                 writer.writeList(offer.routes(), (_, route) -> route.write(writer));
                 writer.writeList(offer.trees(), (_, tree) -> tree.write(writer));
                 writer.writeList(offer.viableTreeIds(), WireWriter::writeLong);
@@ -107,14 +120,19 @@ final class LaneCodec {
                 writer.writeBoolean(step.isWarmUp());
                 writer.writeLong(step.originNanos());
                 labels.write(writer, Objects.requireNonNullElse(step.newLabel(), Label.STABLE));
-                writer.writeVarLong(step.scanErrorCount()); writer.writeList(step.rows(), (_, rows) -> {
+                writer.writeVarLong(step.scanErrorCount());
+                writer.writeList(step.rows(), (_, rows) -> {
                     rows.consumer().write(writer);
                     writer.writeVarLong(rows.port());
                     rows.segment().write(writer);
                 });
             }
-            case LaneEvent.Confirm confirm -> { writeEventHeader(writer, Type.CONFIRM, message, confirm.lane()); writer.writeLong(confirm.from()); writer.writeLong(confirm.to()); }
-case LaneEvent.Discard discard -> writeEventHeader(writer, Type.DISCARD, message, discard.lane());
+            case LaneEvent.Confirm confirm -> {
+                writeEventHeader(writer, Type.CONFIRM, message, confirm.lane());
+                writer.writeLong(confirm.from());
+                writer.writeLong(confirm.to());
+            }
+            case LaneEvent.Discard discard -> writeEventHeader(writer, Type.DISCARD, message, discard.lane());
         }
     }
 
@@ -128,9 +146,15 @@ case LaneEvent.Discard discard -> writeEventHeader(writer, Type.DISCARD, message
 
     private LaneEvent readEvent(WireReader reader, Type type) {
         int lane = reader.readVarInt();
-        return switch (type) { case FORK -> new LaneEvent.Fork(lane, reader.readVarInt(), reader.readLong()); case CONFIRM -> new LaneEvent.Confirm(lane, reader.readLong(), reader.readLong()); case DISCARD -> new LaneEvent.Discard(lane); default -> readStep(reader, lane); }; }
+        return switch (type) {
+            case FORK -> new LaneEvent.Fork(lane, reader.readVarInt(), reader.readLong());
+            case CONFIRM -> new LaneEvent.Confirm(lane, reader.readLong(), reader.readLong());
+            case DISCARD -> new LaneEvent.Discard(lane);
+            default -> readStep(reader, lane);
+        };
+    }
 
-private LaneEvent.Step readStep(WireReader reader, int lane) {
+    private LaneEvent.Step readStep(WireReader reader, int lane) {
         long to = reader.readLong();
         boolean isWarmUp = reader.readBoolean();
         long originNanos = reader.readLong();
@@ -140,7 +164,8 @@ private LaneEvent.Step readStep(WireReader reader, int lane) {
                 to,
                 isWarmUp,
                 originNanos == OriginTimeline.NO_ORIGIN ? originNanos : session.toLocalNanos(originNanos),
-                label.isStable() ? null : label, reader.readVarLong(),
+                label.isStable() ? null : label,
+                reader.readVarLong(),
                 reader.readList(
                         _ -> new LaneEvent.Rows(PlanFragment.read(reader), reader.readVarInt(), Segment.read(reader))));
     }

@@ -28,16 +28,19 @@ public sealed interface LaneEvent {
             long to,
             boolean isWarmUp,
             long originNanos,
-            @Nullable Label newLabel, long scanErrorCount, List<Rows> rows) implements LaneEvent {
+            @Nullable Label newLabel,
+            long scanErrorCount,
+            List<Rows> rows)
+            implements LaneEvent {
         Step withRows(List<Rows> newRows) {
             return new Step(lane, to, isWarmUp, originNanos, newLabel, scanErrorCount, newRows);
         }
     }
 
     /** The input on which the output of {@code lane} in {@code [from, to)} depends was complete, and has committed unchanged. */
-record Confirm(int lane, long from, long to) implements LaneEvent {}
+    record Confirm(int lane, long from, long to) implements LaneEvent {}
 
-/** Frees the state of {@code lane}. */
+    /** Frees the state of {@code lane}. */
     record Discard(int lane) implements LaneEvent {}
 
     /** Input of a step for a port of {@code consumer}. The output of a scan passes through the stages before that. */

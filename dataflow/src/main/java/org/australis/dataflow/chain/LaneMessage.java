@@ -1,8 +1,8 @@
 package org.australis.dataflow.chain;
 
-import org.australis.core.time.Timestamps;
 import java.util.List;
 import java.util.stream.Stream;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.FragmentId;
 
 /** A message of a {@code Service.LANES} session, which the consumer opens. */
@@ -17,7 +17,8 @@ sealed interface LaneMessage {
      * @param needsAllTrees whether the producers must also run the trees of the other chains
      * @param resultFrontier a recent stable frontier of the last stage while that is not current, or else {@code BEGINNING}
      */
-record Demand(List<Long> usedTreeIds, List<Route> requests, boolean needsAllTrees, long resultFrontier) implements LaneMessage {
+    record Demand(List<Long> usedTreeIds, List<Route> requests, boolean needsAllTrees, long resultFrontier)
+            implements LaneMessage {
         static final Demand NONE = new Demand(List.of(), List.of(), false, Timestamps.BEGINNING);
 
         Demand addDemand(Demand other) {
@@ -25,23 +26,27 @@ record Demand(List<Long> usedTreeIds, List<Route> requests, boolean needsAllTree
                     Stream.concat(usedTreeIds.stream(), other.usedTreeIds.stream())
                             .distinct()
                             .toList(),
-                    Stream.concat(requests.stream(), other.requests.stream()).distinct().toList(), needsAllTrees || other.needsAllTrees, Math.max(resultFrontier, other.resultFrontier));
+                    Stream.concat(requests.stream(), other.requests.stream())
+                            .distinct()
+                            .toList(),
+                    needsAllTrees || other.needsAllTrees,
+                    Math.max(resultFrontier, other.resultFrontier));
         }
     }
 
-    /** The consumer needs no event of a tree before {@code nextSequence}. The producer waits for it only if it {@code isActive}. */
-record Acknowledgement(long treeId, long nextSequence, boolean isActive) implements LaneMessage {}
+    /** The consumer needs no event of a tree before {@code nextSequence}. It gets events only while it {@code isActive}. */
+    record Acknowledgement(long treeId, long nextSequence, boolean isActive) implements LaneMessage {}
 
     /**
      * The producer's condition. It holds until the next one.
      *
-     * @param isCurrent whether its stable output is within its deadline
+     * @param timeliness that of its stable output, on the best path through all earlier stages
      * @param trees those whose further events it can send without a gap
      * @param viableTreeIds those of them that advance on every stage up to the producer
      */
-    record Offer(boolean isCurrent, List<Route> routes, List<LaneTree> trees, List<Long> viableTreeIds)
+    record Offer(Timeliness timeliness, List<Route> routes, List<LaneTree> trees, List<Long> viableTreeIds)
             implements LaneMessage {
-        static final Offer NONE = new Offer(false, List.of(), List.of(), List.of());
+        static final Offer NONE = new Offer(Timeliness.BLOCKED, List.of(), List.of(), List.of());
     }
 
     /** The time before which the input of all scans is committed, as far as the producer knows. */

@@ -84,7 +84,7 @@ final class LaneSender {
             LaneMessage.Offer ownOffer = offer.trees().isEmpty()
                     ? offer
                     : new LaneMessage.Offer(
-                            offer.isCurrent(),
+                            offer.timeliness(),
                             offer.routes(),
                             offer.trees().stream()
                                     .filter(tree -> Objects.requireNonNull(logs.get(tree.id()))

@@ -24,9 +24,11 @@ record LaneTree(long id, Route route, boolean hasStableRoot, long rootTime) {
     }
 
     /** Returns whether one of {@code routes} begins at its head, which otherwise has no input or has left the role to an earlier fragment. */
-boolean hasActiveHead(List<Route> routes) { return routes.stream().anyMatch(route::hasSameHead); }
+    boolean hasActiveHead(List<Route> routes) {
+        return routes.stream().anyMatch(route::hasSameHead);
+    }
 
-void write(WireWriter writer) {
+    void write(WireWriter writer) {
         writer.writeLong(id);
         route.write(writer);
         writer.writeBoolean(hasStableRoot);

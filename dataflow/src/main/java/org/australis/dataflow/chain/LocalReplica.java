@@ -6,26 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link ChainMember} needs from its replica's stable lane, input and output. All calls are on the event loop. */
 public interface LocalReplica {
-    /** The state of the stable lane. */
-    enum Condition {
-        /** It has all input that it will ever read. */
-        COMPLETE,
-        /** It meets its deadline, if its producers do. */
-        CURRENT,
-        /** It gets no input, or reads backlog and knows of no live input. */
-        BEHIND,
-        /** Live input beyond it has passed its deadline. */
-        LATE
-    }
-
     /** The SUnion, the lane rule and the scans of one tree. */
     interface TreeDriver {
         long getRootTime();
 
-        /** See {@link LaneMessage.Demand#resultFrontier}. */
-void setResultFrontier(long frontier);
+        /** The lanes pause unless {@code isNeeded}. {@code resultFrontier} is that of the demand. */
+        void setDemand(boolean isNeeded, long resultFrontier);
 
-/** Continues if the log has become writable. */
+        /** Continues if the log has become writable. */
         void resumeSteps();
 
         /** Returns whether the lanes cannot continue, for example at a new version of the query's streams. */
@@ -34,10 +22,17 @@ void setResultFrontier(long frontier);
         void close();
     }
 
-    Condition getCondition();
+    /** Returns the state of the stable lane, as far as its own input shows. */
+    Timeliness getTimeliness();
 
-/** See {@link ChainMember#isCurrent}. */
-boolean isCurrent();
+    /** Returns whether the stable lane has all input that it will ever read. */
+    boolean hasAllInput();
+
+    /** See {@code StageOutput.isStalled}. */
+    boolean isStalled();
+
+    /** See {@link ChainMember#isCurrent}. */
+    boolean isCurrent();
 
     /** Returns whether some source's input reaches the scans that this replica would run as a head. */
     boolean hasScanInput();
@@ -53,9 +48,9 @@ boolean isCurrent();
     TreeDriver tryStartTree(boolean hasStableRoot, EventLog log);
 
     /** Keeps {@code bucket}, which the stable lane need not compute if {@code pending} is confirmed. */
-void addPendingOutput(EncodedBucket bucket, PendingOutput pending, long scanErrorCount, long stageErrorCount);
+    void addPendingOutput(EncodedBucket bucket, PendingOutput pending, long scanErrorCount, long stageErrorCount);
 
-/** Delivers output of the last stage. */
+    /** Delivers output of the last stage. */
     void publishTentative(EncodedBucket bucket, long originNanos);
 
     /** See {@code StageOutput.onFailure}. */

@@ -4,9 +4,14 @@ import org.australis.dataflow.input.Provenance;
 import org.australis.dataflow.stage.BufferedPipeline;
 import org.australis.engine.Pipeline;
 import org.jspecify.annotations.Nullable;
+
 /** Output of a followed lane that lacked no input. It equals the stable output if the head confirms it. */
 public final class PendingOutput implements Provenance {
-    private enum State { PENDING, CONFIRMED, REJECTED }
+    private enum State {
+        PENDING,
+        CONFIRMED,
+        REJECTED
+    }
 
     private final int lane;
     private final long from;
@@ -47,7 +52,10 @@ public final class PendingOutput implements Provenance {
 
     /** Rejects this output unless {@code confirmation} covers it. Null stands for none. */
     void resolveWith(LaneEvent.@Nullable Confirm confirmation) {
-        state = confirmation != null && confirmation.lane() == lane && confirmation.from() <= from && to <= confirmation.to()
+        state = confirmation != null
+                        && confirmation.lane() == lane
+                        && confirmation.from() <= from
+                        && to <= confirmation.to()
                 ? State.CONFIRMED
                 : State.REJECTED;
     }

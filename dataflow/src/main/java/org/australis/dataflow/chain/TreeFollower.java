@@ -10,6 +10,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.MissingInput;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** Receives the events of one tree from any replica of each sender, and applies each of them once to its {@link FollowedLanes}. */
 final class TreeFollower {
     private static final Logger LOG = LoggerFactory.getLogger(TreeFollower.class);
@@ -74,7 +75,7 @@ final class TreeFollower {
                 && inputs.isViable(tree);
     }
 
-    /** A standby applies no event, and no sender waits for it. It can continue for as long as its window or their logs suffice. */
+    /** A standby gets and applies no event. It can continue while the senders' logs have its next one. */
     void setStandby(boolean newIsStandby) {
         if (isStandby != newIsStandby) {
             isStandby = newIsStandby;
@@ -88,11 +89,13 @@ final class TreeFollower {
             lastOfferNanos = context.getNowNanos();
             return false;
         }
-        return lanes.getFrontier() <= stableFrontier || context.getNowNanos() - lastOfferNanos > context.getRetentionNanos();
+        return lanes.getFrontier() <= stableFrontier
+                || context.getNowNanos() - lastOfferNanos > context.getRetentionNanos();
     }
 
     LaneMessage.Acknowledgement createAcknowledgement() {
-        return new LaneMessage.Acknowledgement(tree.id(), hasEnded() ? Long.MAX_VALUE : nextSequence, !hasEnded() && !isStandby);
+        return new LaneMessage.Acknowledgement(
+                tree.id(), hasEnded() ? Long.MAX_VALUE : nextSequence, !hasEnded() && !isStandby);
     }
 
     /** Ignores an event that another replica of {@code sender} has delivered. */
@@ -108,24 +111,38 @@ final class TreeFollower {
 
     /** Returns whether all senders have delivered the next event, and nothing postpones it. */
     boolean hasNextEvent() {
-        return state == State.IDLE && !isStandby && inboxesBySender.values().stream().noneMatch(ArrayDeque::isEmpty) && log.isWritable();
+        return state == State.IDLE
+                && !isStandby
+                && inboxesBySender.values().stream().noneMatch(ArrayDeque::isEmpty)
+                && log.isWritable();
     }
 
-    /** Applies the next event if it can. */
-    void applyNextEvent(long stableFrontier) {
+    /** Returns whether a step whose input was sent before {@code originNanos} waits only for processing time. */
+    boolean hasQueuedStepBefore(long originNanos) {
+        return (state == State.RUNNING || hasNextEvent())
+                && inboxesBySender.values().stream()
+                        .allMatch(inbox -> !inbox.isEmpty()
+                                && inbox.element().event() instanceof LaneEvent.Step step
+                                && step.originNanos() < originNanos);
+    }
+
+    /** Applies the next event if it can, and returns whether it did. */
+    boolean tryApplyEvent(long stableFrontier) {
         if (!hasEnded()) {
             lanes.tryCopyRoot();
         }
         if (state != State.AWAITING_ROOT && !hasNextEvent()) {
-            return;
+            return false;
         }
         LaneEvent event = inboxesBySender.values().iterator().next().element().event();
-        if (event instanceof LaneEvent.Fork fork && fork.parent() == LaneEvent.STABLE_ROOT && lanes.findPendingRootTime() != Timestamps.END) {
+        if (event instanceof LaneEvent.Fork fork
+                && fork.parent() == LaneEvent.STABLE_ROOT
+                && lanes.findPendingRootTime() != Timestamps.END) {
             state = State.AWAITING_ROOT;
             if (stableFrontier > lanes.findPendingRootTime()) {
                 refuseTree("the stable lane has passed its root");
             }
-            return;
+            return false;
         }
         state = State.RUNNING;
         List<LaneEvent.Rows> rows = removeEvents();
@@ -143,6 +160,7 @@ final class TreeFollower {
                         refuseTree("a step has failed");
                     }
                 });
+        return true;
     }
 
     /** Ends the follower, and tells the producers not to wait for it. */
@@ -167,7 +185,12 @@ final class TreeFollower {
             unacknowledgedBytes += message.byteCount();
             if (message.event() instanceof LaneEvent.Step step) {
                 for (LaneEvent.Rows rows : step.rows()) {
-                    if (isFirstSender || !context.query().getStage(rows.consumer().stage()).inputs().get(rows.port()).scan()) {
+                    if (isFirstSender
+                            || !context.query()
+                                    .getStage(rows.consumer().stage())
+                                    .inputs()
+                                    .get(rows.port())
+                                    .scan()) {
                         allRows.add(rows);
                     }
                 }
@@ -183,6 +206,11 @@ final class TreeFollower {
     }
 
     private String getName() {
-        return context.query().describeFragment(MissingInput.Cause.ABSENT, context.fragment().stage(), context.fragment().partition()).fragment();
+        return context.query()
+                .describeFragment(
+                        MissingInput.Cause.ABSENT,
+                        context.fragment().stage(),
+                        context.fragment().partition())
+                .fragment();
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.chain.PendingOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +10,10 @@ import org.australis.dataflow.chain.ChainHost;
 import org.australis.dataflow.chain.ChainMember;
 import org.australis.dataflow.chain.EventLog;
 import org.australis.dataflow.chain.LocalReplica;
+import org.australis.dataflow.chain.PendingOutput;
 import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.chain.PlanGraph;
+import org.australis.dataflow.chain.Timeliness;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Label;
@@ -53,7 +54,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     private final ChainMember member;
     private final HeadProgram scanProgram;
     private final boolean hasProducers;
-private final boolean isLastStage;
+    private final boolean isLastStage;
     private final List<ScanLanes> trees = new ArrayList<>();
     private boolean hasScanInput;
 
@@ -77,7 +78,7 @@ private final boolean isLastStage;
                 .getProgram()
                 .omitStage(new PlanGraph(query.getEntry().plan()));
         isLastStage = fragment.stage() == query.getEntry().stages().size() - 1;
-hasProducers = !query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan);
+        hasProducers = !query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan);
     }
 
     @Override
@@ -128,13 +129,17 @@ hasProducers = !query.getStage(fragment.stage()).inputs().stream().allMatch(Quer
         Label label = member.findNewestLabel();
         Feed feed = output.getFeeds().getFirst();
         boolean hasPublished = isLastStage && feed.getLiveFrontier() > feed.getStableFrontier();
-if (!label.isStable() || hasPublished) {
+        if (!label.isStable() || hasPublished) {
             return new Status(
                     driver.isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING,
-                    hasPublished ? feed.getMissingAtLiveFrontier()
-                            : label.missing());
+                    hasPublished ? feed.getMissingAtLiveFrontier() : label.missing());
         }
         return super.getStatus();
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return super.isOverloaded() || member.hasOverdueStep();
     }
 
     @Override
@@ -174,15 +179,22 @@ if (!label.isStable() || hasPublished) {
 
     @Override
     public long limitStep(Lane lane, long limit) {
-        if (isRootAwaited && getCondition() == Condition.LATE) {
+        if (isRootAwaited && getTimeliness() == Timeliness.BLOCKED && !hasAllInput()) {
+            return Timestamps.BEGINNING;
+        }
+        // As in a single fragment, a replay slows to one step per deadline while the tentative lanes are late.
+        if (!isCurrent()
+                && member.hasOverdueStep()
+                && getNowNanos() - lane.getLastStepNanos() < union.getTimeline().getDeadlineNanos()) {
             return Timestamps.BEGINNING;
         }
         long cursor = getStableState().getCursor();
-long frontier = getStableState().getOutputFrontier();
+        long frontier = getStableState().getOutputFrontier();
         long end = Math.min(
                 limit,
                 Math.min(
-                        member.findRootLimit(frontier), Math.max(frontier, member.findPeerFrontier(this::mustWaitForPeer))));
+                        member.findRootLimit(frontier),
+                        Math.max(frontier, member.findPeerFrontier(this::mustWaitForPeer))));
         return end <= cursor
                 ? end
                 : producers.findStepEnd(
@@ -215,21 +227,36 @@ long frontier = getStableState().getOutputFrontier();
     }
 
     @Override
-    public Condition getCondition() {
-        if (union.getStableFrontier() >= query.findOutputEnd()) {
-            return Condition.COMPLETE;
+    public Timeliness getTimeliness() {
+        if (!lanes.isStableLaneLate()) {
+            return super.isBehind() ? Timeliness.DELAYED : Timeliness.CURRENT;
         }
-        if (lanes.isStableLaneLate()) {
-            return Condition.LATE;
-        }
-        return output.isStalled() || super.isBehind() ? Condition.BEHIND : Condition.CURRENT;
+        long overdueFrontier = union.getTimeline().getOverdueFrontier();
+        Lane stable = lanes.getStableLane();
+        return union.getStableFrontier() < overdueFrontier
+                        || stable.getState() == Lane.State.FETCHING
+                        || Timestamps.add(stable.getFrontier(), LaneSet.HORIZON) < overdueFrontier
+                ? Timeliness.BLOCKED
+                : Timeliness.DELAYED;
     }
 
     @Override
-    public boolean isCurrent() { return member.isCurrent(); }
+    public boolean hasAllInput() {
+        return union.getStableFrontier() >= query.findOutputEnd();
+    }
 
-@Override
-public boolean hasScanInput() {
+    @Override
+    public boolean isStalled() {
+        return output.isStalled();
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return member.isCurrent();
+    }
+
+    @Override
+    public boolean hasScanInput() {
         return hasScanInput;
     }
 
@@ -258,17 +285,20 @@ public boolean hasScanInput() {
     }
 
     @Override
-    public void addPendingOutput(EncodedBucket bucket, PendingOutput pending, long scanErrorCount, long stageErrorCount) {
- // The last stage stores its output when it publishes it.
- for (int partition = 0; !isLastStage && partition < bucket.segments().size(); partition++) {
-  Feed feed = output.getFeeds().get(partition);
-  if (bucket.bucket().from() >= feed.getStableFrontier()) { TentativePublisher.storeSegment(feed, bucket.segments().get(partition)); }
- }
- driver.getConfirmer().recordPendingOutput(pending, bucket, new ErrorCounts(scanErrorCount, stageErrorCount));
-}
+    public void addPendingOutput(
+            EncodedBucket bucket, PendingOutput pending, long scanErrorCount, long stageErrorCount) {
+        // The last stage stores its output when it publishes it.
+        for (int partition = 0; !isLastStage && partition < bucket.segments().size(); partition++) {
+            Feed feed = output.getFeeds().get(partition);
+            if (bucket.bucket().from() >= feed.getStableFrontier()) {
+                TentativePublisher.storeSegment(feed, bucket.segments().get(partition));
+            }
+        }
+        driver.getConfirmer().recordPendingOutput(pending, bucket, new ErrorCounts(scanErrorCount, stageErrorCount));
+    }
 
-@Override
-public void publishTentative(EncodedBucket bucket, long originNanos) {
+    @Override
+    public void publishTentative(EncodedBucket bucket, long originNanos) {
         TentativePublisher.publishBucket(output, bucket, originNanos);
     }
 

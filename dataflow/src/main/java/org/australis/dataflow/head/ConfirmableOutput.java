@@ -1,10 +1,10 @@
 package org.australis.dataflow.head;
 
-import java.util.function.Supplier;
-import org.australis.engine.Pipeline;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import org.australis.engine.Pipeline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ final class ConfirmableOutput {
             List<ProvenanceLog.Entry> sources,
             ErrorCounts errors,
             int rowCount,
-            int stepCount, Supplier<@Nullable Pipeline> finalState) {
+            int stepCount,
+            Supplier<@Nullable Pipeline> finalState) {
         boolean isVouched() {
             return sources.stream().allMatch(source -> source.isVouched(to));
         }
@@ -50,7 +51,8 @@ final class ConfirmableOutput {
                     sources,
                     errors.add(next.errors),
                     rowCount + next.rowCount,
-                    stepCount + next.stepCount, next.finalState);
+                    stepCount + next.stepCount,
+                    next.finalState);
         }
     }
 

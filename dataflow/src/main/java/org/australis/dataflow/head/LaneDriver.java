@@ -71,9 +71,11 @@ final class LaneDriver implements StepExecutor.Listener {
         return states;
     }
 
-    OutputConfirmer getConfirmer() { return confirmer; }
+    OutputConfirmer getConfirmer() {
+        return confirmer;
+    }
 
-StepPolicy getPolicy() {
+    StepPolicy getPolicy() {
         return policy;
     }
 
@@ -121,12 +123,16 @@ StepPolicy getPolicy() {
             context.ticker().requestTickAt(union.getDeadlines().findNextDeadline());
             confirmer.advanceClock(now);
             runStateWaiters();
-            if (states.getStableState().getProgram().runsStage()) { confirmOutput(); }
- union.getInputs()
+            if (states.getStableState().getProgram().runsStage()) {
+                confirmOutput();
+            }
+            union.getInputs()
                     .releaseRowsBefore(Timestamps.subtract(
                             lanes.findMinCursor(), union.getHooks().getWarmUpDuration()));
-            long resultFrontier = union.getHooks().getResultFrontier(lanes.getStableLane().getFrontier());
-if (resultFrontier != Timestamps.BEGINNING) { policy.monitorCatchUp(resultFrontier, union.getStableFrontier(), executor.getLiveNanos());
+            long resultFrontier =
+                    union.getHooks().getResultFrontier(lanes.getStableLane().getFrontier());
+            if (resultFrontier != Timestamps.BEGINNING) {
+                policy.monitorCatchUp(resultFrontier, union.getStableFrontier(), executor.getLiveNanos());
             }
             boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {

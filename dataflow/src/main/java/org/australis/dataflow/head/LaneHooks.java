@@ -39,8 +39,10 @@ interface LaneHooks {
 
     default void onDiscard(Lane lane) {}
 
-/** Returns the stable frontier of the query's result, given that of the stable lane, or {@code BEGINNING} if it is not known. */
-default long getResultFrontier(long stableFrontier) { return stableFrontier; }
+    /** Returns the stable frontier of the query's result, given that of the stable lane, or {@code BEGINNING} if it is not known. */
+    default long getResultFrontier(long stableFrontier) {
+        return stableFrontier;
+    }
 
     /**
      * A lane that runs no stage has computed a chunk, which {@link LaneOperators#takeScanOutput} returns.

@@ -61,7 +61,7 @@ final class LaneOperators {
     }
 
     /** Like {@link #createFork}, for the result of {@link HeadProgram#omitStage}. The other scans warm up for {@code outputFrom}. */
-LaneOperators forkScans(HeadProgram scanProgram, long outputFrom) {
+    LaneOperators forkScans(HeadProgram scanProgram, long outputFrom) {
         LaneOperators empty = new LaneOperators(scanProgram, null, outputFrom, Timestamps.BEGINNING);
         return new LaneOperators(
                 scanProgram,

@@ -1,15 +1,15 @@
 package org.australis.dataflow.head;
 
 import java.util.List;
-import org.australis.dataflow.chain.PendingOutput;
-import org.australis.dataflow.stage.RestoredState;
-import org.australis.engine.Pipeline;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.chain.PendingOutput;
+import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
+import org.australis.engine.Pipeline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +50,32 @@ final class OutputConfirmer {
         Bucket bucket = encoded.bucket();
         if (bucket.isComplete()) {
             confirmable.addEntry(new ConfirmableOutput.Entry(
-                    laneNumber, bucket.from(),
+                    laneNumber,
+                    bucket.from(),
                     bucket.to(),
                     encoded.digests(),
                     state.getProvenance().getEntries(),
                     errors,
-                    bucket.rows().rowCount(), 1, () -> null)); } }
+                    bucket.rows().rowCount(),
+                    1,
+                    () -> null));
+        }
+    }
 
-/** Like {@link #recordTentativeOutput}, for a lane of a tree, whose head confirms {@code pending}. */
-void recordPendingOutput(PendingOutput pending, EncodedBucket encoded, ErrorCounts errors) {
- Bucket bucket = encoded.bucket();
- confirmable.addEntry(new ConfirmableOutput.Entry(-1, bucket.from(), bucket.to(), encoded.digests(), List.of(new ProvenanceLog.Entry(List.of(pending), bucket.to())), errors, bucket.rows().rowCount(), 1, pending::forkFinalState));
-}
+    /** Like {@link #recordTentativeOutput}, for a lane of a tree, whose head confirms {@code pending}. */
+    void recordPendingOutput(PendingOutput pending, EncodedBucket encoded, ErrorCounts errors) {
+        Bucket bucket = encoded.bucket();
+        confirmable.addEntry(new ConfirmableOutput.Entry(
+                -1,
+                bucket.from(),
+                bucket.to(),
+                encoded.digests(),
+                List.of(new ProvenanceLog.Entry(List.of(pending), bucket.to())),
+                errors,
+                bucket.rows().rowCount(),
+                1,
+                pending::forkFinalState));
+    }
 
     void advanceClock(long nowNanos) {
         if (nowNanos >= nextSampleNanos) {
@@ -104,7 +118,11 @@ void recordPendingOutput(PendingOutput pending, EncodedBucket encoded, ErrorCoun
         confirmable.removeFirst();
         if (entry.isVouched() && output.confirm(new Span(entry.from(), entry.to()), entry.digests())) {
             Pipeline finalState = entry.finalState().get();
-if (finalState != null) { states.replaceStableState(stable.getProgram(), new RestoredState(stable.getProgram().getStage(), finalState, entry.to())); } else if (successor == null) {
+            if (finalState != null) {
+                states.replaceStableState(
+                        stable.getProgram(),
+                        new RestoredState(stable.getProgram().getStage(), finalState, entry.to()));
+            } else if (successor == null) {
                 states.skipStableOutput(entry.to());
             } else {
                 successor.endStep();

@@ -44,7 +44,8 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private int nextLaneNumber = LaneEvent.STABLE_ROOT + 1;
     private long outputFrontier = Timestamps.BEGINNING;
     private long resultFrontier = Timestamps.BEGINNING;
-private boolean isPaused;
+    private boolean isNeeded;
+    private boolean isPaused;
     private boolean isClosed;
 
     /** {@code root} has output from {@code outputFrom} on. Unless {@code hasStableRoot}, it lacks all earlier input. */
@@ -95,7 +96,10 @@ private boolean isPaused;
         long dueEnd = timeline.findLastSentBy(
                 timeline.getOverdueFrontier(), context.environment().clock().monotonicNanos() - LaneSet.HORIZON / 4);
         lanes.recordDeadline(union.getStreams(), timeline.getLiveFrom(), dueEnd);
-        tickListener = () -> { driver.updateLanes(); confirmOutput(); };
+        tickListener = () -> {
+            driver.updateLanes();
+            confirmOutput();
+        };
         context.ticker().addListener(tickListener);
         context.ticker().requestTick();
     }
@@ -117,14 +121,19 @@ private boolean isPaused;
     }
 
     @Override
-    public void setResultFrontier(long frontier) { resultFrontier = frontier; }
+    public void setDemand(boolean newIsNeeded, long frontier) {
+        isNeeded = newIsNeeded;
+        resultFrontier = frontier;
+    }
 
-@Override
-public long getResultFrontier(long stableFrontier) { return resultFrontier; }
+    @Override
+    public long getResultFrontier(long stableFrontier) {
+        return resultFrontier;
+    }
 
-@Override
-public void resumeSteps() {
-        if (isPaused && log.isWritable()) {
+    @Override
+    public void resumeSteps() {
+        if (isPaused && isNeeded && log.isWritable()) {
             isPaused = false;
             context.ticker().requestTick();
         }
@@ -147,7 +156,7 @@ public void resumeSteps() {
 
     @Override
     public long limitStep(Lane lane, long limit) {
-        isPaused = !log.isWritable();
+        isPaused = !isNeeded || !log.isWritable();
         return isPaused || lane.equals(lanes.getStableLane()) ? Timestamps.BEGINNING : limit;
     }
 
@@ -188,23 +197,27 @@ public void resumeSteps() {
                 span.to(),
                 labeledSpan == null,
                 originNanos,
-                label.equals(lane.label) ? null : label, errors.scanErrorCount(), rows));
-if (labeledSpan != null) { driver.getConfirmer().recordTentativeOutput(lane.number, state, labeledSpan, errors); }
+                label.equals(lane.label) ? null : label,
+                errors.scanErrorCount(),
+                rows));
+        if (labeledSpan != null) {
+            driver.getConfirmer().recordTentativeOutput(lane.number, state, labeledSpan, errors);
+        }
         lane.label = label;
         outputFrontier = Math.max(outputFrontier, span.to());
     }
 
     private void confirmOutput() {
- ConfirmableOutput confirmable = driver.getConfirmer().getConfirmable();
- ConfirmableOutput.Entry entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
- while (!isClosed && entry != null && entry.to() <= union.getStableFrontier() && entry.isVouched()) {
-  log.appendEvent(new LaneEvent.Confirm(entry.laneNumber(), entry.from(), entry.to()));
-  confirmable.removeFirst();
-  entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
- }
-}
+        ConfirmableOutput confirmable = driver.getConfirmer().getConfirmable();
+        ConfirmableOutput.Entry entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
+        while (!isClosed && entry != null && entry.to() <= union.getStableFrontier() && entry.isVouched()) {
+            log.appendEvent(new LaneEvent.Confirm(entry.laneNumber(), entry.from(), entry.to()));
+            confirmable.removeFirst();
+            entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
+        }
+    }
 
-private AnnouncedLane getAnnouncedLane(Lane lane) {
+    private AnnouncedLane getAnnouncedLane(Lane lane) {
         return Objects.requireNonNull(announcedLanes.get(lane));
     }
 }

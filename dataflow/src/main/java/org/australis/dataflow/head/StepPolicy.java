@@ -110,7 +110,7 @@ final class StepPolicy {
      */
     void monitorCatchUp(long stableFrontier, long committedFrontier, long liveStepNanos) {
         Lane foremost = lanes.getForemostLane();
-        
+
         if (foremost.getLookbackStart() > stableFrontier
                 || foremost.equals(lanes.getStableLane())
                 || committedFrontier < timeline.getOverdueFrontier()) {
