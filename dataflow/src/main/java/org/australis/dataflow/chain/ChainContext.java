@@ -29,6 +29,10 @@ record ChainContext(
         return 5 * endpoint.timeouts().sessionTimeoutNanos();
     }
 
+    boolean isLastStage() {
+        return fragment.stage() == graph.plan().stages().size() - 1;
+    }
+
     FragmentId toFragmentId(PlanFragment other) {
         return new FragmentId(query.getEntry().id(), other.stage(), other.partition());
     }

@@ -3,21 +3,18 @@ package org.australis.dataflow.chain;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Label;
-import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.step.FragmentProgram;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's part in the lane protocol: it follows the trees that reach it, offers them to its consumers, and may be a head. */
 public final class ChainMember {
-    /** A follower that is behind applies this many events per task. */
-    private static final int MAX_EVENT_COUNT = 8;
 
     private final ChainContext context;
     private final FragmentProgram program;
@@ -27,16 +24,17 @@ public final class ChainMember {
     private final LaneSender headSender;
     private final LaneSender stageSender;
     private final HeadRole head;
+    private final DemandRule demandRule;
 
     /** Null except in the last stage. */
     private final @Nullable HeldOutput result;
 
-    private final Map<Long, TreeFollower> followers = new LinkedHashMap<>();
+    private final SequencedMap<Long, TreeFollower> followers = new LinkedHashMap<>();
     private LaneMessage.Offer headOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Offer stageOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Demand demand = LaneMessage.Demand.NONE;
     private boolean hadScanInput;
-    private long lastCurrentNanos;
+
     private boolean areOffersStale = true;
     private boolean isUpdateScheduled;
     private boolean isClosed;
@@ -54,11 +52,8 @@ public final class ChainMember {
         headSender = new LaneSender(context, this::invalidateOffers);
         stageSender = new LaneSender(context, this::invalidateOffers);
         head = new HeadRole(context, replica, headSender);
-        result = context.fragment().stage()
-                        == context.query().getEntry().stages().size() - 1
-                ? new HeldOutput(context)
-                : null;
-        lastCurrentNanos = context.getNowNanos();
+        result = context.isLastStage() ? new HeldOutput(context) : null;
+        demandRule = new DemandRule(context);
     }
 
     /** Connects to the replicas that the catalog lists. */
@@ -72,7 +67,8 @@ public final class ChainMember {
         inputs.getReceivers().forEach(LaneReceiver::checkReachability);
         if (!isCurrent()
                 || !followers.isEmpty()
-                || replica.getCondition() != LocalReplica.Condition.CURRENT
+                || replica.getTimeliness() != Timeliness.CURRENT
+                || replica.isStalled()
                 || replica.hasScanInput() != hadScanInput) {
             invalidateOffers();
         }
@@ -80,16 +76,17 @@ public final class ChainMember {
 
     /** Returns whether the stable output meets its deadline on some path through all stages up to this replica. */
     public boolean isCurrent() {
-        return stageOffer.isCurrent();
+        return stageOffer.timeliness() == Timeliness.CURRENT;
     }
 
     /** Returns the label of the newest tentative output, or {@link Label#STABLE} if none is needed or beyond the stable output. */
     public Label findNewestLabel() {
         long stableFrontier = replica.getStableState().getOutputFrontier();
         return followers.values().stream()
-                .filter(follower -> !isCurrent() && follower.getFrontier() > stableFrontier)
-                .max(Comparator.comparingLong(TreeFollower::getFrontier))
-                .map(TreeFollower::getNewestLabel)
+                .map(TreeFollower::getLanes)
+                .filter(lanes -> !isCurrent() && lanes.getFrontier() > stableFrontier)
+                .max(Comparator.comparingLong(FollowedLanes::getFrontier))
+                .map(FollowedLanes::getNewestLabel)
                 .orElse(Label.STABLE);
     }
 
@@ -97,7 +94,8 @@ public final class ChainMember {
     public long findRootLimit(long cursor) {
         long limit = Timestamps.END;
         for (TreeFollower follower : followers.values()) {
-            long rootTime = follower.findPendingRootTime();
+            long rootTime =
+                    follower.hasEnded() ? Timestamps.END : follower.getLanes().findPendingRootTime();
             limit = rootTime >= cursor ? Math.min(limit, rootTime) : limit;
         }
         return limit;
@@ -118,9 +116,20 @@ public final class ChainMember {
         headSender.sendCommittedFrontier(frontier);
     }
 
+    /** Returns whether tentative output is late for lack of processing time at this replica. */
+    public boolean hasOverdueStep() {
+        long originNanos = context.getNowNanos()
+                - context.query()
+                        .getEntry()
+                        .stages()
+                        .get(context.fragment().stage())
+                        .deadlineNanos();
+        return followers.values().stream().anyMatch(follower -> follower.hasQueuedStepBefore(originNanos));
+    }
+
     public long countStateBytes() {
         return followers.values().stream()
-                .mapToLong(TreeFollower::countStateBytes)
+                .mapToLong(follower -> follower.getLanes().countStateBytes())
                 .sum();
     }
 
@@ -172,14 +181,11 @@ public final class ChainMember {
             areOffersStale = false;
             updateOffers();
         }
-        StableState stable = replica.getStableState();
         for (TreeFollower follower : followers.values()) {
-            if (follower.tryCopyRoot(stable)) {
-                replica.resumeStableLane();
-            }
-            int eventCount = 0;
-            while (eventCount < MAX_EVENT_COUNT && follower.tryApplyEvent(stable.getCursor())) {
-                eventCount++;
+            if (follower.tryApplyEvent(replica.getStableState().getOutputFrontier())) {
+                // A task runs one step, and the trees take turns.
+                followers.putLast(follower.getTree().id(), follower);
+                break;
             }
         }
         headSender.sendTrees(headOffer);
@@ -200,25 +206,45 @@ public final class ChainMember {
         addFollowers(headOffer.trees());
         removeFollowers(follower ->
                 follower.checkExpiry(stableFrontier) && !headOffer.trees().contains(follower.getTree()));
+        LaneMessage.Demand consumerDemand = stageSender.collectDemand();
+        selectStandbys(routes, consumerDemand.needsAllTrees());
         List<LaneTree> viableTrees = listTrees(TreeFollower::isViable);
-        boolean isCurrent = switch (replica.getCondition()) {
-            case COMPLETE -> true;
-            case CURRENT -> inputs.areProducersCurrent() && (result == null || !result.isOverdue(stableFrontier));
-            case BEHIND, LATE -> false;
-        };
-        lastCurrentNanos = isCurrent() ? context.getNowNanos() : lastCurrentNanos;
+
         stageOffer = new LaneMessage.Offer(
-                isCurrent,
+                findTimeliness(stableFrontier),
                 routes,
                 listTrees(follower -> !follower.hasEnded()),
                 viableTrees.stream().map(LaneTree::id).toList());
-        LaneMessage.Demand newDemand = result == null || isCurrent
-                ? stageSender.collectDemand()
-                : DemandRule.computeDemand(
-                        routes, viableTrees, context.getNowNanos() - lastCurrentNanos > context.getSlackNanos());
+        LaneMessage.Demand newDemand = consumerDemand.addDemand(
+                demandRule.computeDemand(stageOffer, viableTrees, inputs.hasDividedProducers(), stableFrontier));
         if (!newDemand.equals(demand)) {
             demand = newDemand;
             inputs.sendToAll(demand);
+        }
+    }
+
+    private Timeliness findTimeliness(long stableFrontier) {
+        if (replica.hasAllInput()) {
+            return Timeliness.CURRENT;
+        }
+        Timeliness timeliness =
+                replica.isStalled() ? Timeliness.BLOCKED : inputs.combineTimeliness(replica.getTimeliness());
+        return timeliness == Timeliness.CURRENT && result != null && result.isOverdue(stableFrontier)
+                ? Timeliness.DELAYED
+                : timeliness;
+    }
+
+    /** While the head of this replica's chain has a viable tree with a stable root, those of the other heads would repeat its work. */
+    private void selectStandbys(List<Route> routes, boolean needsAllTrees) {
+        boolean hasOwnTree = !needsAllTrees
+                && followers.values().stream()
+                        .anyMatch(follower -> follower.getTree().hasStableRoot()
+                                && demandRule.isOwnChain(follower.getTree())
+                                && follower.getTree().hasActiveHead(routes)
+                                && follower.isViable());
+        for (TreeFollower follower : followers.values()) {
+            follower.setStandby(
+                    hasOwnTree && follower.getTree().hasStableRoot() && !demandRule.isOwnChain(follower.getTree()));
         }
     }
 
@@ -232,7 +258,13 @@ public final class ChainMember {
     private void addFollowers(List<LaneTree> trees) {
         for (LaneTree tree : trees) {
             followers.computeIfAbsent(
-                    tree.id(), id -> new TreeFollower(context, tree, program, inputs, stageSender.openLog(id), result));
+                    tree.id(),
+                    id -> new TreeFollower(
+                            context,
+                            tree,
+                            inputs,
+                            new FollowedLanes(context, tree, program, replica, result),
+                            stageSender.openLog(id)));
         }
     }
 

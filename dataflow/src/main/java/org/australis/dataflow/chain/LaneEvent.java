@@ -29,11 +29,16 @@ public sealed interface LaneEvent {
             boolean isWarmUp,
             long originNanos,
             @Nullable Label newLabel,
-            List<Rows> rows) implements LaneEvent {
+            long scanErrorCount,
+            List<Rows> rows)
+            implements LaneEvent {
         Step withRows(List<Rows> newRows) {
-            return new Step(lane, to, isWarmUp, originNanos, newLabel, newRows);
+            return new Step(lane, to, isWarmUp, originNanos, newLabel, scanErrorCount, newRows);
         }
     }
+
+    /** The input on which the output of {@code lane} in {@code [from, to)} depends was complete, and has committed unchanged. */
+    record Confirm(int lane, long from, long to) implements LaneEvent {}
 
     /** Frees the state of {@code lane}. */
     record Discard(int lane) implements LaneEvent {}

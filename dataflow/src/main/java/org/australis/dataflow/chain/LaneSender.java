@@ -37,10 +37,10 @@ final class LaneSender {
             if (message instanceof LaneMessage.Demand newDemand) {
                 demand = newDemand;
                 demandListener.run();
-            } else if (message instanceof LaneMessage.Acknowledgement(long treeId, long nextSequence)
+            } else if (message instanceof LaneMessage.Acknowledgement(long treeId, long nextSequence, boolean isActive)
                     && logs.containsKey(treeId)
                     && !isPeer()) {
-                logs.get(treeId).recordAcknowledgement(this, nextSequence);
+                logs.get(treeId).recordAcknowledgement(this, nextSequence, isActive);
                 context.requestUpdate();
             }
         }
@@ -84,7 +84,7 @@ final class LaneSender {
             LaneMessage.Offer ownOffer = offer.trees().isEmpty()
                     ? offer
                     : new LaneMessage.Offer(
-                            offer.isCurrent(),
+                            offer.timeliness(),
                             offer.routes(),
                             offer.trees().stream()
                                     .filter(tree -> Objects.requireNonNull(logs.get(tree.id()))

@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import java.util.List;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -20,6 +21,11 @@ record LaneTree(long id, Route route, boolean hasStableRoot, long rootTime) {
         }
         return route.hasSameHead(other.route)
                 && (hasStableRoot ? rootTime > other.rootTime : rootTime < other.rootTime);
+    }
+
+    /** Returns whether one of {@code routes} begins at its head, which otherwise has no input or has left the role to an earlier fragment. */
+    boolean hasActiveHead(List<Route> routes) {
+        return routes.stream().anyMatch(route::hasSameHead);
     }
 
     void write(WireWriter writer) {

@@ -45,7 +45,7 @@ public record PlanGraph(QueryPlan plan) {
                 .mapToObj(partition -> new LaneEvent.Rows(
                         new PlanFragment(stage, partition),
                         findPort(stage, producer),
-                        bucket.segments().get(partition)))
+                        bucket.segments().get(partition).withMissing(List.of())))
                 .toList();
     }
 

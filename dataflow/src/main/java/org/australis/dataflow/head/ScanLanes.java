@@ -43,6 +43,8 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private final Map<Lane, AnnouncedLane> announcedLanes = new HashMap<>();
     private int nextLaneNumber = LaneEvent.STABLE_ROOT + 1;
     private long outputFrontier = Timestamps.BEGINNING;
+    private long resultFrontier = Timestamps.BEGINNING;
+    private boolean isNeeded;
     private boolean isPaused;
     private boolean isClosed;
 
@@ -94,7 +96,10 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
         long dueEnd = timeline.findLastSentBy(
                 timeline.getOverdueFrontier(), context.environment().clock().monotonicNanos() - LaneSet.HORIZON / 4);
         lanes.recordDeadline(union.getStreams(), timeline.getLiveFrom(), dueEnd);
-        tickListener = driver::updateLanes;
+        tickListener = () -> {
+            driver.updateLanes();
+            confirmOutput();
+        };
         context.ticker().addListener(tickListener);
         context.ticker().requestTick();
     }
@@ -116,8 +121,19 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     }
 
     @Override
+    public void setDemand(boolean newIsNeeded, long frontier) {
+        isNeeded = newIsNeeded;
+        resultFrontier = frontier;
+    }
+
+    @Override
+    public long getResultFrontier(long stableFrontier) {
+        return resultFrontier;
+    }
+
+    @Override
     public void resumeSteps() {
-        if (isPaused && log.isWritable()) {
+        if (isPaused && isNeeded && log.isWritable()) {
             isPaused = false;
             context.ticker().requestTick();
         }
@@ -140,7 +156,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
 
     @Override
     public long limitStep(Lane lane, long limit) {
-        isPaused = !log.isWritable();
+        isPaused = !isNeeded || !log.isWritable();
         return isPaused || lane.equals(lanes.getStableLane()) ? Timestamps.BEGINNING : limit;
     }
 
@@ -160,7 +176,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     }
 
     @Override
-    public void onScanOutput(LaneState state, @Nullable EncodedBucket labeledSpan) {
+    public void onScanOutput(LaneState state, @Nullable EncodedBucket labeledSpan, ErrorCounts errors) {
         List<EncodedBucket> buckets = state.getOperators().takeScanOutput();
         if (buckets.isEmpty()) {
             return;
@@ -182,9 +198,23 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 labeledSpan == null,
                 originNanos,
                 label.equals(lane.label) ? null : label,
+                errors.scanErrorCount(),
                 rows));
+        if (labeledSpan != null) {
+            driver.getConfirmer().recordTentativeOutput(lane.number, state, labeledSpan, errors);
+        }
         lane.label = label;
         outputFrontier = Math.max(outputFrontier, span.to());
+    }
+
+    private void confirmOutput() {
+        ConfirmableOutput confirmable = driver.getConfirmer().getConfirmable();
+        ConfirmableOutput.Entry entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
+        while (!isClosed && entry != null && entry.to() <= union.getStableFrontier() && entry.isVouched()) {
+            log.appendEvent(new LaneEvent.Confirm(entry.laneNumber(), entry.from(), entry.to()));
+            confirmable.removeFirst();
+            entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
+        }
     }
 
     private AnnouncedLane getAnnouncedLane(Lane lane) {
