@@ -5,6 +5,7 @@ import org.australis.core.io.Environment;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.input.ScanReader;
 import org.australis.dataflow.step.CatchUpMonitor;
 
 /** Decides when the steps of a head's lanes run, how long they are, and in which order. It affects no row of the output. */
@@ -35,7 +36,7 @@ final class StepPolicy {
         stepGrid =
                 outputGrid.width() == 1 && timeline.getDeadlineNanos() >= MIN_DEADLINE_HEARTBEAT_COUNT * heartbeatNanos
                         ? new TimeGrid(heartbeatNanos, 0)
-                        : outputGrid.limitWidth(heartbeatNanos * 5 / 2);
+                        : outputGrid.limitWidth(ScanReader.computeStepWidth(environment.timeouts()));
         fullUpdateIntervalNanos = Math.min(heartbeatNanos, timeline.getDeadlineNanos() / 20);
         endsStepsOnGrid = outputGrid.width() > 1;
         maxPacingNanos = stepGrid.width() + heartbeatNanos / 2;

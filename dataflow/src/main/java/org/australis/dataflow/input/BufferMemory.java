@@ -118,6 +118,7 @@ final class BufferMemory {
     /** Accounts for a block that its owner has removed. */
     void releaseBlock(RowBlock block) {
         allocations.remove(block);
+        block.clearSharedBatches();
         recentPool.removeBlock(block);
         backlogPool.removeBlock(block);
         SpillFiles.Location location = locations.remove(block);

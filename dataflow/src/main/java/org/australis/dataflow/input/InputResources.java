@@ -1,4 +1,6 @@
 package org.australis.dataflow.input;
 
+import org.australis.core.time.TimeGrid;
+
 /** What all tables of a node share. */
-record InputResources(BufferMemory memory, RowDecoder decoder) {}
+record InputResources(BufferMemory memory, TimeGrid stepGrid) {}

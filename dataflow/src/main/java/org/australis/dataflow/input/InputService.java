@@ -11,6 +11,7 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.ScanMembers;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.TimeGrid;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.transport.Endpoint;
@@ -25,7 +26,7 @@ public final class InputService implements InputProvider {
     private final MemberDirectory directory;
     private final CommittedInput committedInput;
     private final BufferMemory memory;
-    private final RowDecoder decoder = new RowDecoder();
+
     private final Map<TableKey, TableInput> tables = new LinkedHashMap<>();
     private Scheduler.@Nullable Timer pollTimer;
 
@@ -53,7 +54,12 @@ public final class InputService implements InputProvider {
         }
         return tables.computeIfAbsent(
                         new TableKey(scope.table().definition().name(), scope.isUrgent()),
-                        _ -> new TableInput(endpoint, directory, new InputResources(memory, decoder), scope))
+                        _ -> new TableInput(
+                                endpoint,
+                                directory,
+                                new InputResources(
+                                        memory, new TimeGrid(ScanReader.computeStepWidth(endpoint.timeouts()), 0)),
+                                scope))
                 .openReader(scope, listener);
     }
 

@@ -1,6 +1,5 @@
 package org.australis.dataflow.input;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +12,7 @@ import org.australis.ingest.state.StreamSpan;
 final class PartCollector {
     private final InputResources resources;
     private final BitSet rejectedStreams;
-    private final List<BlockPart> parts = new ArrayList<>();
+    private final RowDecoder decoder = new RowDecoder();
     private final Map<InputSession, BitSet> unvouchedStreams = new HashMap<>();
     private long rowCount;
     private boolean hasOrphanedRows;
@@ -25,7 +24,14 @@ final class PartCollector {
         this.rejectedStreams = rejectedStreams;
     }
 
-    void addPart(RowBlock block, StreamSpan span) {
+    void addPartition(List<InputBuffer.Part> parts) {
+        for (InputBuffer.Part part : parts) {
+            addPart(part.block(), part.span());
+        }
+        decoder.endPartition();
+    }
+
+    private void addPart(RowBlock block, StreamSpan span) {
         RowBlock.State state = block.updateState();
         hasOrphanedRows |= state == RowBlock.State.ORPHANED;
         if (state == RowBlock.State.UNCOMMITTED) {
@@ -43,8 +49,9 @@ final class PartCollector {
         }
         boolean needsFilter = !block.hasOnlyStreams(span.streams())
                 && !block.hasOnlyStreams(BitSets.uniteSets(span.streams(), rejectedStreams));
-        parts.add(new BlockPart(block, rows, from, to, needsFilter ? span.streams() : null));
-        rowCount += parts.getLast().estimateRowCount();
+        BlockPart part = new BlockPart(block, from, to, needsFilter ? span.streams() : null);
+        decoder.addPart(part, rows);
+        rowCount += part.estimateRowCount();
     }
 
     /** Returns whether a spilled block could not be read. It has been evicted, and the parts are incomplete. */
@@ -53,10 +60,7 @@ final class PartCollector {
     }
 
     InputRows createRows(long to) {
-        return new InputRows(
-                to,
-                rowCount,
-                resources.decoder().shareBatches(parts),
-                new SessionProvenance(unvouchedStreams, hasOrphanedRows));
+        decoder.endBatch();
+        return new InputRows(to, rowCount, decoder, new SessionProvenance(unvouchedStreams, hasOrphanedRows));
     }
 }

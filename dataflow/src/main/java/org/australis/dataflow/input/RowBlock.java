@@ -1,13 +1,15 @@
 package org.australis.dataflow.input;
 
-import java.lang.ref.WeakReference;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
+import org.australis.engine.sharing.WeakValue;
 import org.australis.ingest.state.StreamSpan;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All selected rows of some streams in a span, as one member sent them.
@@ -25,6 +27,10 @@ final class RowBlock {
         ORPHANED
     }
 
+    private static final int MAX_SHARED_BATCH_COUNT = 16;
+
+    private final WeakValue<Batch> decodedRows = new WeakValue<>();
+    private final Map<List<BlockPart>, WeakValue<Batch>> batchesByParts = new HashMap<>();
     private final InputSession session;
     private final StreamMapping mapping;
     private final SelectionVersion version;
@@ -32,7 +38,6 @@ final class RowBlock {
     private final boolean hasUnlistedStreams;
     private EncodedRows rows;
     private State state;
-    private volatile @Nullable WeakReference<Batch> decodedRows;
 
     /** {@code memberSpan} has the stream indexes of the session's member. */
     RowBlock(InputSession session, SelectionVersion version, StreamSpan memberSpan, EncodedRows rows, State state) {
@@ -76,15 +81,21 @@ final class RowBlock {
         return rows;
     }
 
-    /** Decodes {@code loadedRows}, which are this block's with their payload, unless a recent result is still in memory. Any thread may call it. */
-    Batch decodeRows(EncodedRows loadedRows) {
-        WeakReference<Batch> reference = decodedRows;
-        Batch batch = reference == null ? null : reference.get();
-        if (batch == null) {
-            batch = loadedRows.decodeBatch();
-            decodedRows = new WeakReference<>(batch);
+    WeakValue<Batch> getDecodedRows() {
+        return decodedRows;
+    }
+
+    /** Returns the batch of {@code parts}, which begin in this block. Only the event loop may call it. */
+    WeakValue<Batch> getSharedBatch(List<BlockPart> parts) {
+        if (batchesByParts.size() > MAX_SHARED_BATCH_COUNT) {
+            clearSharedBatches();
         }
-        return batch;
+        return batchesByParts.computeIfAbsent(parts, _ -> new WeakValue<>());
+    }
+
+    /** Drops the references to other blocks. */
+    void clearSharedBatches() {
+        batchesByParts.clear();
     }
 
     boolean isSpilled() {

@@ -1,80 +1,80 @@
 package org.australis.dataflow.input;
 
-import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
-import org.jspecify.annotations.Nullable;
+import org.australis.dataflow.input.wire.EncodedRows;
+import org.australis.engine.sharing.WeakValue;
 
 /**
- * Turns parts of blocks into the batches of a scan, once for all of a node's queries. Only the steps that read a batch keep it in
- * memory: a cache with a lifetime would outlast a young collection, and fill the old generation.
+ * Turns the parts of one read into batches. Reads that have the same parts of a large partition get the same batch, on which their scans
+ * share work and state. Only its users keep a batch in memory: a cache would outlast young collections, and fill the old generation.
  */
-final class RowDecoder {
-    /** Smaller parts are concatenated up to this size, since operators have a cost per batch. */
-    private static final int MAX_JOINED_ROW_COUNT = 1 << 15;
+final class RowDecoder implements Supplier<List<Batch>> {
+    /** Partitions with fewer rows are concatenated, since operators have a cost per batch. */
+    private static final int MIN_ROW_COUNT = 1 << 11;
 
-    /** The first thread that needs the batches computes them, and the others wait. */
-    private static final class SharedBatches implements Supplier<List<Batch>> {
-        private final List<BlockPart> parts;
-        private @Nullable List<Batch> batches;
+    private static final int MAX_ROW_COUNT = 1 << 15;
 
-        SharedBatches(List<BlockPart> parts) {
-            this.parts = parts;
-        }
-
-        @Override
-        public synchronized List<Batch> get() {
-            if (batches == null) {
-                batches = decodeParts(parts);
+    private record SharedBatch(List<BlockPart> parts, List<EncodedRows> payloads, WeakValue<Batch> batch) {
+        Batch decodeParts() {
+            List<Batch> batches = new ArrayList<>(parts.size());
+            for (int index = 0; index < parts.size(); index++) {
+                batches.add(parts.get(index).decodeRows(payloads.get(index)));
             }
-            return batches;
+            RowBlock block = parts.getFirst().block();
+            return block.getVersion()
+                    .selection()
+                    .restoreColumns(
+                            Batch.concatenate(batches), block.getMapping().getSchema());
         }
     }
 
-    private final Map<List<BlockPart>, WeakReference<SharedBatches>> batchesByParts = new WeakHashMap<>();
+    private final List<SharedBatch> batches = new ArrayList<>();
+    private List<BlockPart> parts = new ArrayList<>();
+    private List<EncodedRows> payloads = new ArrayList<>();
+    private long rowCount;
 
-    /** Returns {@link InputRows#batches}. Only the event loop may call it. */
-    Supplier<List<Batch>> shareBatches(List<BlockPart> parts) {
-        WeakReference<SharedBatches> reference = batchesByParts.get(parts);
-        SharedBatches batches = reference == null ? null : reference.get();
-        if (batches == null) {
-            batches = new SharedBatches(parts);
-            batchesByParts.put(parts, new WeakReference<>(batches));
+    /** {@code payload} has all rows of the part's block. */
+    void addPart(BlockPart part, EncodedRows payload) {
+        if (!parts.isEmpty()
+                && (rowCount + part.estimateRowCount() > MAX_ROW_COUNT
+                        || part.block().getVersion().number()
+                                != parts.getFirst().block().getVersion().number())) {
+            endBatch();
         }
-        return batches;
+        parts.add(part);
+        payloads.add(payload);
+        rowCount += part.estimateRowCount();
     }
 
-    private static List<Batch> decodeParts(List<BlockPart> parts) {
-        List<Batch> batches = new ArrayList<>();
-        for (int first = 0, end; first < parts.size(); first = end) {
-            end = findJoinEnd(parts, first);
-            Batch rows = Batch.concatenate(parts.subList(first, end).stream()
-                    .map(BlockPart::decodeRows)
-                    .toList());
-            if (!rows.isEmpty()) {
-                RowBlock block = parts.get(first).block();
-                batches.add(block.getVersion()
-                        .selection()
-                        .restoreColumns(rows, block.getMapping().getSchema()));
-            }
+    void endPartition() {
+        if (rowCount >= MIN_ROW_COUNT) {
+            endBatch();
         }
-        return List.copyOf(batches);
     }
 
-    private static int findJoinEnd(List<BlockPart> parts, int first) {
-        long versionNumber = parts.get(first).block().getVersion().number();
-        long rowCount = parts.get(first).estimateRowCount();
-        int end = first + 1;
-        for (; end < parts.size() && parts.get(end).block().getVersion().number() == versionNumber; end++) {
-            rowCount += parts.get(end).estimateRowCount();
-            if (rowCount > MAX_JOINED_ROW_COUNT) {
-                break;
+    void endBatch() {
+        if (!parts.isEmpty()) {
+            batches.add(
+                    new SharedBatch(parts, payloads, parts.getFirst().block().getSharedBatch(parts)));
+            parts = new ArrayList<>();
+            payloads = new ArrayList<>();
+            rowCount = 0;
+        }
+    }
+
+    /** See {@link InputRows#batches}. It must follow {@link #endBatch}. */
+    @Override
+    public List<Batch> get() {
+        List<Batch> result = new ArrayList<>(batches.size());
+        for (SharedBatch shared : batches) {
+            Batch batch = shared.batch().getOrCompute(shared::decodeParts);
+            if (!batch.isEmpty()) {
+                result.add(batch);
             }
         }
-        return end;
+        return result;
     }
 }

@@ -79,7 +79,7 @@ final class ScanRead {
                 }
                 end = gap.to();
             }
-            collectRows(sizer.findStepEnd(end));
+            collectRows(sizer.findStepEnd(end, resources.stepGrid()));
         }
         return true;
     }
@@ -87,15 +87,15 @@ final class ScanRead {
     /** Completes the read, unless a spilled block turns out to be lost. */
     private void collectRows(long to) {
         // Loading a spilled block can evict others, so all parts are listed first.
-        List<InputBuffer.Part> parts = new ArrayList<>();
+        List<List<InputBuffer.Part>> partsByPartition = new ArrayList<>();
         for (PartitionRead read : partitionReads) {
 
-            parts.addAll(read.input()
+            partsByPartition.add(read.input()
                     .getBuffer()
                     .listParts(new StreamSpan(read.span().streams(), from, to), read.filter()));
         }
         PartCollector collector = new PartCollector(resources, rejectedStreams);
-        parts.forEach(part -> collector.addPart(part.block(), part.span()));
+        partsByPartition.forEach(collector::addPartition);
         if (!collector.hasLostBlock()) {
             result.complete(collector.createRows(to));
         }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.io.Timeouts;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ public interface ScanReader {
 
         /** The stable frontier, the coverage or the result of {@link Provenance#vouchesFor} may have changed. */
         void onChange();
+    }
+
+    /** Returns the width of the grid on which steps should end, so that the scans of a node get equal batches. */
+    static long computeStepWidth(Timeouts timeouts) {
+        return timeouts.heartbeatIntervalNanos() * 5 / 2;
     }
 
     /** Returns the streams that the scan reads. */

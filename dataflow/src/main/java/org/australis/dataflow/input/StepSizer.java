@@ -2,6 +2,7 @@ package org.australis.dataflow.input;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.australis.core.time.TimeGrid;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.StreamSpan;
@@ -11,6 +12,9 @@ import org.australis.ingest.store.StepPlanner;
 final class StepSizer {
     /** A wider row counts as several, so that a step's memory is bounded too. */
     private static final int BYTES_PER_ROW = 48;
+
+    /** From this size on, equal batches for all lanes are worth more than longer steps. */
+    private static final int DENSE_CELL_ROW_COUNT = 4096;
 
     private final long from;
     private final int maxRowCount;
@@ -33,10 +37,14 @@ final class StepSizer {
         return buffer.visitBlocks(span, filter, this::tryAddBlock);
     }
 
-    /** {@code limit} must not exceed any result of {@link #addBlocks}. */
-    long findStepEnd(long limit) {
+    /** {@code limit} must not exceed any result of {@link #addBlocks}. Dense input is read in the cells of {@code grid}. */
+    long findStepEnd(long limit, TimeGrid grid) {
         extents.removeIf(extent -> !extent.mayHaveRowsIn(from, limit));
-        return StepPlanner.findStepEnd(extents, from, limit, maxRowCount);
+        long end = StepPlanner.findStepEnd(extents, from, limit, maxRowCount);
+        double cellCount = ((double) end - (double) from) / (double) grid.width();
+        return cellCount > 1 && StepPlanner.estimateRowCount(extents, from, end) >= cellCount * DENSE_CELL_ROW_COUNT
+                ? grid.roundDown(from + grid.width())
+                : end;
     }
 
     private boolean tryAddBlock(RowBlock block) {

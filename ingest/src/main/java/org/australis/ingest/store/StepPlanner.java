@@ -55,7 +55,7 @@ public final class StepPlanner {
     }
 
     /** Assumes that the rows of each segment are evenly spaced. */
-    private static double estimateRowCount(List<LogEntry.Segment> segments, long from, long to) {
+    public static double estimateRowCount(List<LogEntry.Segment> segments, long from, long to) {
         double rowCount = 0;
         for (LogEntry.Segment segment : segments) {
             if (segment.mayHaveRowsIn(from, to)) {
