@@ -2,8 +2,6 @@ package org.australis.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tngtech.archunit.library.dependencies.Slice;
-import java.io.Reader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
