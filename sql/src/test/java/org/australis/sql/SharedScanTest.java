@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +32,8 @@ import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.rank.TopNOperator;
 import org.australis.engine.rank.TopNPruner;
+import org.australis.engine.sharing.BatchMemo;
+import org.australis.engine.sharing.WeakBatch;
 import org.australis.sql.logical.Lists;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +155,22 @@ class SharedScanTest {
         assertThat(scans.stream().mapToLong(Pipeline::estimateStateBytes).sum())
                 .isBetween(unsharedBytes, 3 * unsharedBytes);
         assertThat(scans).allMatch(scan -> scan.advance(Timestamps.END).isEmpty());
+    }
+
+    @Test
+    void batchThatIsDecodedAgainKeepsItsMemo() {
+        WeakBatch batch = new WeakBatch();
+        AtomicInteger decodeCount = new AtomicInteger();
+        Supplier<Batch> decoder = () -> {
+            decodeCount.incrementAndGet();
+            return MANY_ROWS.slice(0, Timestamps.SECOND);
+        };
+        BatchMemo memo = BatchMemo.getMemo(batch.getOrDecode(decoder));
+
+        System.gc();
+
+        assertThat(BatchMemo.getMemo(batch.getOrDecode(decoder))).isSameAs(memo);
+        assertThat(decodeCount).hasValue(2);
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
+import org.australis.engine.sharing.WeakBatch;
 import org.australis.engine.sharing.WeakValue;
 import org.australis.ingest.state.StreamSpan;
 
@@ -30,7 +31,7 @@ final class RowBlock {
     private static final int MAX_SHARED_BATCH_COUNT = 16;
 
     private final WeakValue<Batch> decodedRows = new WeakValue<>();
-    private final Map<List<BlockPart>, WeakValue<Batch>> batchesByParts = new HashMap<>();
+    private final Map<List<BlockPart>, WeakBatch> batchesByParts = new HashMap<>();
     private final InputSession session;
     private final StreamMapping mapping;
     private final SelectionVersion version;
@@ -86,11 +87,11 @@ final class RowBlock {
     }
 
     /** Returns the batch of {@code parts}, which begin in this block. Only the event loop may call it. */
-    WeakValue<Batch> getSharedBatch(List<BlockPart> parts) {
+    WeakBatch getSharedBatch(List<BlockPart> parts) {
         if (batchesByParts.size() > MAX_SHARED_BATCH_COUNT) {
             clearSharedBatches();
         }
-        return batchesByParts.computeIfAbsent(parts, _ -> new WeakValue<>());
+        return batchesByParts.computeIfAbsent(parts, _ -> new WeakBatch());
     }
 
     /** Drops the references to other blocks. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.dataflow.input.wire.EncodedRows;
-import org.australis.engine.sharing.WeakValue;
+import org.australis.engine.sharing.WeakBatch;
 
 /**
  * Turns the parts of one read into batches. Reads that have the same parts of a large partition get the same batch, on which their scans
@@ -17,7 +17,7 @@ final class RowDecoder implements Supplier<List<Batch>> {
 
     private static final int MAX_ROW_COUNT = 1 << 15;
 
-    private record SharedBatch(List<BlockPart> parts, List<EncodedRows> payloads, WeakValue<Batch> batch) {
+    private record SharedBatch(List<BlockPart> parts, List<EncodedRows> payloads, WeakBatch batch) {
         Batch decodeParts() {
             List<Batch> batches = new ArrayList<>(parts.size());
             for (int index = 0; index < parts.size(); index++) {
@@ -70,7 +70,7 @@ final class RowDecoder implements Supplier<List<Batch>> {
     public List<Batch> get() {
         List<Batch> result = new ArrayList<>(batches.size());
         for (SharedBatch shared : batches) {
-            Batch batch = shared.batch().getOrCompute(shared::decodeParts);
+            Batch batch = shared.batch().getOrDecode(shared::decodeParts);
             if (!batch.isEmpty()) {
                 result.add(batch);
             }

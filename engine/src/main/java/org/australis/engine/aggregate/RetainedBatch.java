@@ -3,6 +3,7 @@ package org.australis.engine.aggregate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.time.Timestamps;
@@ -15,10 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetainedBatch {
     private final List<WeakReference<Share>> copies = new ArrayList<>();
-    private final LongArrayList releaseTimes = new LongArrayList();
+
     private final WeakValue<HashedRows> allRows = new WeakValue<>();
     private final int rowCount;
     private long copiedRowCount;
+
+    /** Is replaced whole, so that measuring a state waits for no other scan. */
+    private volatile LongArrayList releaseTimes = new LongArrayList();
 
     /** At least the rows that one scan needs. */
     static final class Share {
@@ -62,7 +66,9 @@ final class RetainedBatch {
      * @param retainer returns all rows, and an equal result for each scan
      */
     synchronized Share retainRows(long releaseTime, Supplier<List<HashedRows>> copier, Supplier<HashedRows> retainer) {
-        releaseTimes.add(releaseTime);
+        long[] times = Arrays.copyOf(releaseTimes.elements(), releaseTimes.size() + 1);
+        times[times.length - 1] = releaseTime;
+        releaseTimes = LongArrayList.wrap(times);
         if (copiedRowCount < rowCount) {
             Share copy = new Share(this, releaseTime, copier.get());
             copy.parts.forEach(part -> copiedRowCount += part.rows().rowCount());
@@ -82,11 +88,10 @@ final class RetainedBatch {
         return new Share(this, releaseTime, parts);
     }
 
-    private synchronized int countHolders(long minReleaseTime) {
-        long[] times = releaseTimes.elements();
+    private int countHolders(long minReleaseTime) {
         int count = 0;
-        for (int index = 0, size = releaseTimes.size(); index < size; index++) {
-            count += times[index] >= minReleaseTime ? 1 : 0;
+        for (long time : releaseTimes.elements()) {
+            count += time >= minReleaseTime ? 1 : 0;
         }
         return count;
     }

@@ -38,6 +38,10 @@ public final class BatchMemo {
         return MEMOS_BY_BATCH.computeIfAbsent(batch, _ -> new BatchMemo());
     }
 
+    void attachTo(Batch equalBatch) {
+        MEMOS_BY_BATCH.put(equalBatch, this);
+    }
+
     /** A value outlives its batch by a collection, so it must refer to the batch and to large arrays only through a {@link WeakValue}. */
     public <T> T getOrCreate(Object key, Class<T> type, Supplier<T> factory) {
         return type.cast(values.computeIfAbsent(key, _ -> factory.get()));
