@@ -244,6 +244,11 @@ final class NettyEventLoop implements Scheduler {
         return offloadTo(stepWorkers.getExecutor(isBackground), work);
     }
 
+    @Override
+    public <T> CompletableFuture<T> queueOnWorker(Supplier<T> work) {
+        return offloadTo(stepWorkers.getQueue(), work);
+    }
+
     private <T> CompletableFuture<T> offloadTo(Executor executor, Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
         offloadedCount.incrementAndGet();

@@ -5,12 +5,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 
-/** The threads that run the expensive steps of fragments. Each step gets a thread at once, so none waits for another. */
+/** The threads that run the steps of fragments. An expensive step gets a thread of its own, and short ones share a queue. */
 final class StepWorkers {
+    private static final int QUEUE_THREAD_COUNT =
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 3);
+
+    private final ExecutorService queue;
     private final ExecutorService livePool;
     private final ExecutorService backgroundPool;
 
     StepWorkers(String name) {
+        queue = ThreadPools.createPool(name + "-short-step", QUEUE_THREAD_COUNT);
         livePool = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name(name + "-step-", 1).factory());
         ThreadFactory factory =
@@ -25,7 +30,12 @@ final class StepWorkers {
         return isBackground ? backgroundPool : livePool;
     }
 
+    Executor getQueue() {
+        return queue;
+    }
+
     void close() {
+        queue.shutdownNow();
         livePool.shutdownNow();
         backgroundPool.shutdownNow();
     }

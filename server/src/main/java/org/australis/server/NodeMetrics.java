@@ -159,7 +159,7 @@ final class NodeMetrics {
                 createCounter("australis_input_fetched_bytes", "Selected rows that were fetched.", (double)
                         input.fetchedBytes()),
                 createGauge("australis_input_buffered_bytes", "Selected rows in memory.", input.bufferedBytes()),
-                createGauge("australis_input_spilled_bytes", "Selected rows on disk.", input.spilledBytes()));
+                createGauge("australis_input_spilled_bytes", "Selected rows in direct memory.", input.spilledBytes()));
     }
 
     private static <T extends Enum<T>> MetricSnapshot createEnumGauge(

@@ -71,6 +71,11 @@ public interface Scheduler {
      */
     <T> CompletableFuture<T> runOnWorker(boolean isBackground, Supplier<T> work);
 
+    /** Like {@link #runOnWorker}, for short live work. A few threads run it in order of submission, however busy the loop is. */
+    default <T> CompletableFuture<T> queueOnWorker(Supplier<T> work) {
+        return runOnWorker(false, work);
+    }
+
     /** Like {@link #offload}, for backlog: {@code work} runs at a low priority, on cores that nothing else needs. */
     default <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
         return offload(work);

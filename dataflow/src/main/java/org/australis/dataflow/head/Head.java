@@ -225,7 +225,7 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
 
     @Override
     public void discardTrailingLane() {
-        lanes.discardLane(lanes.getLanes().get(1));
+        lanes.abandonTrailingLane();
     }
 
     @Override

@@ -29,7 +29,8 @@ final class LaneSet {
 
     static final int MAX_TENTATIVE_LANE_COUNT = 4;
 
-    private static final int MAX_SNAPSHOT_COUNT = 2;
+    private static final int MAX_SNAPSHOT_COUNT = 3;
+    private static final long SNAPSHOT_INTERVAL = HORIZON / (MAX_SNAPSHOT_COUNT + 1);
 
     private static final Comparator<Lane> LANE_ORDER = Comparator.comparingLong(Lane::getFrontier)
             .thenComparing(lane -> lane.getCursor() < lane.getDueEnd() || !lane.hasSkippedInput())
@@ -59,7 +60,7 @@ final class LaneSet {
     /** The stable lane, and then the tentative ones in {@link #LANE_ORDER}. The list is replaced, never modified. */
     private List<Lane> lanes;
 
-    /** Recent positions of the foremost lane, oldest first. They keep a lookback beyond the horizon from losing skipped input. */
+    /** Recent positions of the foremost lane, oldest first. A trailing fork warms up from one, and then skips no input. */
     private final List<Lane> snapshots = new ArrayList<>();
 
     private long overdueFrontier = Timestamps.BEGINNING;
@@ -202,7 +203,7 @@ final class LaneSet {
             }
         }
         setLanes(getStableLane(), listTentativeLanes());
-        if (lookback > HORIZON && lane.equals(getForemostLane())) {
+        if (lookback > SNAPSHOT_INTERVAL && lane.equals(getForemostLane())) {
             takeDueSnapshot(lane, nowNanos);
         }
     }
@@ -236,6 +237,12 @@ final class LaneSet {
         discardSnapshots(_ -> lanes.size() == 1);
     }
 
+    /** Discards the last trailing lane, and leaves its overdue input to the stable lane, since a new fork would take the same memory. */
+    void abandonTrailingLane() {
+        overdueInput.removeBefore(lanes.get(2).getFrontier());
+        discardLane(lanes.get(1));
+    }
+
     /** Applies a change of the stream indexes. */
     void renumberStreams(UnaryOperator<BitSet> mapping) {
         readInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
@@ -250,6 +257,10 @@ final class LaneSet {
 
     /** Forks at most one lane, and returns whether it did. Each candidate that has a step must have left {@link Lane.State#BLOCKED}. */
     boolean tryForkLane(long nowNanos, boolean includesTrailingLanes) {
+        if (includesTrailingLanes) {
+
+            discardRedundantLanes(nowNanos);
+        }
         long end = Timestamps.END;
         for (Lane parent : lanes.reversed()) {
             boolean isForemost = parent.equals(getForemostLane());
@@ -269,9 +280,24 @@ final class LaneSet {
                 return false;
             }
         }
+
         // Input that has waited this long for a trailing lane is backlog.
         overdueInput.removeBefore(Timestamps.subtract(getForemostLane().getFrontier(), HORIZON));
         return tryForkHistoryLane(nowNanos);
+    }
+
+    /** Streams that one fault ends at different times each leave a blocked lane. Those would all fetch the backlog after healing. */
+    private void discardRedundantLanes(long nowNanos) {
+        for (int index = lanes.size() - 2; index > 0; index--) {
+            Lane lane = lanes.get(index);
+            if (lane.isBetweenSteps()
+                    && nowNanos - lane.getLastStepNanos() > SNAPSHOT_INTERVAL
+                    && !isRestoringHistory(lane)
+                    && Timestamps.subtract(lane.getFrontier(), HORIZON / 8)
+                            <= lanes.get(index - 1).getCursor()) {
+                discardLane(lane);
+            }
+        }
     }
 
     /** Returns whether {@code lane} has history that the foremost lane has skipped, and would lack for long. */
@@ -441,7 +467,7 @@ final class LaneSet {
     }
 
     private void takeDueSnapshot(Lane lane, long nowNanos) {
-        if (!snapshots.isEmpty() && nowNanos - snapshots.getLast().getLastStepNanos() < HORIZON / MAX_SNAPSHOT_COUNT) {
+        if (!snapshots.isEmpty() && nowNanos - snapshots.getLast().getLastStepNanos() < SNAPSHOT_INTERVAL) {
             return;
         }
         Lane snapshot = lane.createChild(
@@ -466,6 +492,9 @@ final class LaneSet {
     }
 
     private void discardSnapshots(Predicate<Lane> condition) {
+        if (snapshots.isEmpty()) {
+            return;
+        }
         List<Lane> discarded = snapshots.stream().filter(condition).toList();
         snapshots.removeAll(discarded);
         discarded.forEach(listener::onDiscard);

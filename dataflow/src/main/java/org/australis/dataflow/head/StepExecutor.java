@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Futures;
@@ -135,11 +137,14 @@ final class StepExecutor {
             return;
         }
         listener.prepareChunk(step);
-        if (loopBudget.canRunStep(getCost(request).estimateNanos(step.getRowCount()))) {
+        long estimatedNanos = getCost(request).estimateNanos(step.getRowCount());
+        if (loopBudget.canRunStep(estimatedNanos)) {
             releaseSlot(backlogSlot);
             runOnLoop(request);
         } else if (backlogSlot != null) {
-            runOnWorker(request, backlogSlot, false);
+            runOnWorker(request, backlogSlot::runOnWorker, false);
+        } else if (resources.liveSlots().canQueueStep(estimatedNanos)) {
+            runOnWorker(request, work -> resources.liveSlots().queueStep(estimatedNanos, work), false);
         } else {
             requestWorker(request, false);
         }
@@ -149,7 +154,7 @@ final class StepExecutor {
         WorkerSlots slots = allowsLargeOutput ? resources.largeOutputSlots() : resources.liveSlots();
         slots.acquire(allowsLargeOutput ? clock.monotonicNanos() : request.priority.order(), slot -> {
             if (checkRequest(request, slot)) {
-                runOnWorker(request, slot, allowsLargeOutput);
+                runOnWorker(request, slot::runOnWorker, allowsLargeOutput);
             }
         });
     }
@@ -174,7 +179,8 @@ final class StepExecutor {
         liveLoopNanos += request.priority.isBacklog() ? 0 : durationNanos;
     }
 
-    private void runOnWorker(Request request, WorkerSlots.Slot slot, boolean allowsLargeOutput) {
+    private void runOnWorker(
+            Request request, Function<Supplier<Result>, CompletableFuture<Result>> worker, boolean allowsLargeOutput) {
         int rowCount = request.step.getRowCount();
         LaneState state = request.step.getState();
         workerRuns.put(state, new WorkerRun(state.getOperators(), clock.monotonicNanos()));
@@ -184,7 +190,7 @@ final class StepExecutor {
             finishChunk(request, rowCount, outcome);
         };
         Futures.addCallbacks(
-                slot.runOnWorker(beginChunk(request, allowsLargeOutput)),
+                worker.apply(beginChunk(request, allowsLargeOutput)),
                 result -> finisher.accept(() -> result),
                 error -> finisher.accept(() -> {
                     throw error;

@@ -1,22 +1,21 @@
 package org.australis.dataflow.input;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.input.wire.EncodedRows;
-import org.jspecify.annotations.Nullable;
+import org.australis.engine.sharing.WeakValue;
 
 /**
- * Bounds the encoded rows in all of a node's buffers by a twelfth of the heap. Beyond that, the oldest recent rows move to
- * {@link SpillFiles}, and the oldest backlog is evicted. Recent rows keep a third of the memory, so that a replay cannot displace
- * the rows that live lanes have yet to read.
+ * Bounds the encoded rows in all of a node's buffers by a twelfth of the heap, and half as much {@link SpillMemory} as heap. Recent rows
+ * move there before a collection would promote them, so a replay cannot displace the rows that live lanes have yet to read.
  */
 final class BufferMemory {
     /** A lane that is further behind fetches its rows. */
@@ -40,11 +39,14 @@ final class BufferMemory {
         void evictBlock(RowBlock block);
     }
 
+    /** The steps that read a payload share one {@code copy}. */
+    private record SpilledPayload(SpillMemory.Location location, WeakValue<ChunkedBytes> copy) {}
+
     private record Allocation(Owner owner, long creationNanos) {}
 
     /** Blocks whose payloads are in memory, oldest first. */
     private static final class Pool {
-        private final Set<RowBlock> blocks = new LinkedHashSet<>();
+        private final SequencedSet<RowBlock> blocks = new LinkedHashSet<>();
         private long byteCount;
 
         void addBlock(RowBlock block) {
@@ -58,12 +60,12 @@ final class BufferMemory {
     }
 
     private final Map<RowBlock, Allocation> allocations = new LinkedHashMap<>();
-    private final Map<RowBlock, SpillFiles.Location> locations = new HashMap<>();
+    private final Map<RowBlock, SpilledPayload> spilledPayloads = new LinkedHashMap<>();
 
     private final Pool recentPool = new Pool();
     private final Pool backlogPool = new Pool();
     private final Clock clock;
-    private final SpillFiles spillFiles;
+    private final SpillMemory spillMemory;
     private final long maxBytes;
     private long pushedBytes;
     private long fetchedBytes;
@@ -71,12 +73,11 @@ final class BufferMemory {
     BufferMemory(Environment environment) {
         clock = environment.clock();
         maxBytes = environment.capacities().heapBytes() / 12;
-        spillFiles =
-                new SpillFiles(environment.storage(), environment.capacities().heapBytes());
+        spillMemory = new SpillMemory(environment.capacities().heapBytes() / 2);
     }
 
     InputStatistics getStatistics() {
-        return new InputStatistics(pushedBytes, fetchedBytes, countBytes(), spillFiles.getByteCount());
+        return new InputStatistics(pushedBytes, fetchedBytes, countBytes(), spillMemory.getByteCount());
     }
 
     /** Returns a size such that the backlog's share holds over two fetches from each of {@code partitionCount} partitions. */
@@ -97,22 +98,13 @@ final class BufferMemory {
         (source == Source.BACKLOG_FETCH ? backlogPool : recentPool).addBlock(block);
     }
 
-    /** Returns the rows of a block with their payload. If that cannot be read back, it evicts the block and returns null. */
-    @Nullable
+    /** Returns the rows of a block with their payload. */
     EncodedRows loadRows(RowBlock block) {
-        if (!block.isSpilled()) {
-            return block.getRows();
-        }
-        SpillFiles.Location location = Objects.requireNonNull(locations.get(block));
-        ChunkedBytes payload = spillFiles.tryReadPayload(location);
-        if (payload == null) {
-            evictBlock(block);
-            return null;
-        }
-        block.setPayload(payload);
-        reserveBytes(block.getRows().estimateBufferedBytes());
-        recentPool.addBlock(block);
-        return block.getRows();
+        SpilledPayload payload = spilledPayloads.get(block);
+        return payload == null
+                ? block.getRows()
+                : block.getRows()
+                        .withPayload(payload.copy().getOrCompute(() -> spillMemory.readPayload(payload.location())));
     }
 
     /** Accounts for a block that its owner has removed. */
@@ -121,9 +113,9 @@ final class BufferMemory {
         block.clearSharedBatches();
         recentPool.removeBlock(block);
         backlogPool.removeBlock(block);
-        SpillFiles.Location location = locations.remove(block);
-        if (location != null) {
-            spillFiles.releasePayload(location);
+        SpilledPayload payload = spilledPayloads.remove(block);
+        if (payload != null) {
+            spillMemory.releasePayload(payload.location());
         }
     }
 
@@ -143,43 +135,50 @@ final class BufferMemory {
 
     /** Returns the heap size of the spilled blocks without their payloads. */
     private long countIndexBytes() {
-        return locations.size() * EncodedRows.EMPTY.estimateBufferedBytes();
+        return spilledPayloads.size() * EncodedRows.EMPTY.estimateBufferedBytes();
     }
 
     private void reserveBytes(long byteCount) {
         boolean hasFreedMemory = true;
+        while (hasFreedMemory && recentPool.byteCount > maxBytes / 3) {
+            hasFreedMemory = trySpillOldest(recentPool);
+        }
+        hasFreedMemory = true;
         while (hasFreedMemory && countBytes() + byteCount > maxBytes) {
-            hasFreedMemory = tryFreeBlock(
-                    recentPool.byteCount <= maxBytes / 3 && backlogPool.byteCount > 0 ? backlogPool : recentPool);
+            hasFreedMemory = trySpillOldest(recentPool)
+                    || (countIndexBytes() <= maxBytes / 3 && tryEvictOldest(backlogPool.blocks))
+                    || tryEvictOldest(spilledPayloads.keySet())
+                    || tryEvictOldest(allocations.keySet())
+                    || trySpillOldest(backlogPool);
         }
     }
 
-    /** Awaited blocks are spilled too. Only without a disk for them can they exceed the limit. */
-    private boolean tryFreeBlock(Pool pool) {
-        for (RowBlock block : pool.blocks) {
-            boolean isEvictable = isEvictable(block);
-            if ((!isEvictable || pool.equals(recentPool)) && trySpillBlock(block, pool)) {
-                return true;
+    /** Evicts older spilled blocks as needed. */
+    private boolean trySpillOldest(Pool pool) {
+        if (pool.blocks.isEmpty()) {
+            return false;
+        }
+        RowBlock block = pool.blocks.getFirst();
+        SpillMemory.Location location;
+        while ((location = spillMemory.tryWritePayload(block.getRows().payload())) == null) {
+            if (!tryEvictOldest(spilledPayloads.keySet())) {
+                return false;
             }
-            if (isEvictable) {
+        }
+        spilledPayloads.put(block, new SpilledPayload(location, new WeakValue<>()));
+        pool.removeBlock(block);
+        block.releasePayload();
+        return true;
+    }
+
+    private boolean tryEvictOldest(Set<RowBlock> blocks) {
+        for (RowBlock block : blocks) {
+            if (isEvictable(block)) {
                 evictBlock(block);
                 return true;
             }
         }
         return false;
-    }
-
-    private boolean trySpillBlock(RowBlock block, Pool pool) {
-        if (countIndexBytes() < maxBytes / 4) {
-            locations.computeIfAbsent(
-                    block, _ -> spillFiles.tryWritePayload(block.getRows().payload()));
-        }
-        if (!locations.containsKey(block)) {
-            return false;
-        }
-        pool.removeBlock(block);
-        block.setPayload(ChunkedBytes.EMPTY);
-        return true;
     }
 
     private boolean isEvictable(RowBlock block) {

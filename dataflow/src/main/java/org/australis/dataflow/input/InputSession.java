@@ -129,6 +129,10 @@ final class InputSession {
         return streams;
     }
 
+    boolean hasResponsiveSource() {
+        return groups.stream().anyMatch(group -> group.activity() == StreamGroup.Activity.RESPONSIVE);
+    }
+
     BitSet findUnresponsiveStreams() {
         return findStreams(group -> group.activity() == StreamGroup.Activity.UNRESPONSIVE);
     }

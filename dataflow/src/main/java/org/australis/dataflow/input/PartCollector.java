@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.australis.dataflow.input.wire.BitSets;
-import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.state.StreamSpan;
 
 /** Collects the parts of blocks that one read returns, and their provenance. */
@@ -16,7 +15,6 @@ final class PartCollector {
     private final Map<InputSession, BitSet> unvouchedStreams = new HashMap<>();
     private long rowCount;
     private boolean hasOrphanedRows;
-    private boolean hasLostBlock;
 
     /** The scan's own condition rejects the rows of {@code rejectedStreams}, so they need not be removed. */
     PartCollector(InputResources resources, BitSet rejectedStreams) {
@@ -39,24 +37,15 @@ final class PartCollector {
         }
         long from = Math.max(span.from(), block.getRows().firstRowTime());
         long to = Math.min(span.to(), block.getRows().rowsEnd());
-        if (from >= to || hasLostBlock) {
+        if (from >= to) {
             return;
         }
-        EncodedRows rows = resources.memory().loadRows(block);
-        if (rows == null) {
-            hasLostBlock = true;
-            return;
-        }
+
         boolean needsFilter = !block.hasOnlyStreams(span.streams())
                 && !block.hasOnlyStreams(BitSets.uniteSets(span.streams(), rejectedStreams));
         BlockPart part = new BlockPart(block, from, to, needsFilter ? span.streams() : null);
-        decoder.addPart(part, rows);
+        decoder.addPart(part, resources.memory().loadRows(block));
         rowCount += part.estimateRowCount();
-    }
-
-    /** Returns whether a spilled block could not be read. It has been evicted, and the parts are incomplete. */
-    boolean hasLostBlock() {
-        return hasLostBlock;
     }
 
     InputRows createRows(long to) {

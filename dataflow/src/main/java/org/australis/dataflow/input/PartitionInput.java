@@ -74,7 +74,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
         return readers;
     }
 
-    /** Returns the last poll at which no member had answered for longer than members remember live spans, or {@code BEGINNING}. */
+    /** Returns the last poll at which no source had been reachable for longer than members remember live spans, or {@code BEGINNING}. */
     long getOutageEndNanos() {
         return outageEndNanos;
     }
@@ -132,7 +132,8 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
             streams.or(reader.getStreams());
             reader.getListener().clearResults();
         }
-        if (!links.listResponsiveLinks().isEmpty()) {
+        if (links.listResponsiveLinks().stream()
+                .anyMatch(link -> link.getSession().hasResponsiveSource())) {
             responsiveNanos = nowNanos;
         } else if (nowNanos - responsiveNanos > PartitionView.ARRIVAL_HISTORY_NANOS) {
             outageEndNanos = nowNanos;

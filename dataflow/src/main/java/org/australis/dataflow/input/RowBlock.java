@@ -77,7 +77,7 @@ final class RowBlock {
         return span;
     }
 
-    /** The payload is empty while the block {@link #isSpilled}. Only the event loop may call it. */
+    /** The payload is empty once it has been spilled. Only the event loop may call it. */
     EncodedRows getRows() {
         return rows;
     }
@@ -99,12 +99,8 @@ final class RowBlock {
         batchesByParts.clear();
     }
 
-    boolean isSpilled() {
-        return rows.rowCount() > 0 && rows.payload().getSize() == 0;
-    }
-
-    void setPayload(ChunkedBytes payload) {
-        rows = new EncodedRows(rows.rowCount(), rows.firstRowTime(), rows.rowsEnd(), rows.decodedBytes(), payload);
+    void releasePayload() {
+        rows = rows.withPayload(ChunkedBytes.EMPTY);
     }
 
     /** Returns whether every row belongs to one of {@code streams}. */

@@ -63,41 +63,32 @@ final class ScanRead {
 
     /** Returns whether the read has ended. */
     boolean tryComplete() {
-        if (!result.isDone() && blockedRead != null && blockedRead.lacksFirstRows()) {
-            return false;
+        if (result.isDone() || (blockedRead != null && blockedRead.lacksFirstRows())) {
+            return result.isDone();
         }
-        while (!result.isDone()) {
-            StepSizer sizer = new StepSizer(from, maxRowCount);
-            long end = limit;
-            for (PartitionRead read : partitionReads) {
-                InputBuffer buffer = read.input().getBuffer();
-                end = sizer.addBlocks(buffer, new StreamSpan(read.span().streams(), from, end), read.filter());
-                Gap gap = buffer.findGap(new StreamSpan(read.span().streams(), from, end), read.filter());
-                if (!gap.streams().isEmpty()) {
-                    blockedRead = read;
-                    return false;
-                }
-                end = gap.to();
+        StepSizer sizer = new StepSizer(from, maxRowCount);
+        long end = limit;
+        for (PartitionRead read : partitionReads) {
+            InputBuffer buffer = read.input().getBuffer();
+            end = sizer.addBlocks(buffer, new StreamSpan(read.span().streams(), from, end), read.filter());
+            Gap gap = buffer.findGap(new StreamSpan(read.span().streams(), from, end), read.filter());
+            if (!gap.streams().isEmpty()) {
+                blockedRead = read;
+                return false;
             }
-            collectRows(sizer.findStepEnd(end, resources.stepGrid()));
+            end = gap.to();
         }
+        result.complete(collectRows(sizer.findStepEnd(end, resources.stepGrid())));
         return true;
     }
 
-    /** Completes the read, unless a spilled block turns out to be lost. */
-    private void collectRows(long to) {
-        // Loading a spilled block can evict others, so all parts are listed first.
-        List<List<InputBuffer.Part>> partsByPartition = new ArrayList<>();
+    private InputRows collectRows(long to) {
+        PartCollector collector = new PartCollector(resources, rejectedStreams);
         for (PartitionRead read : partitionReads) {
-
-            partsByPartition.add(read.input()
+            collector.addPartition(read.input()
                     .getBuffer()
                     .listParts(new StreamSpan(read.span().streams(), from, to), read.filter()));
         }
-        PartCollector collector = new PartCollector(resources, rejectedStreams);
-        partsByPartition.forEach(collector::addPartition);
-        if (!collector.hasLostBlock()) {
-            result.complete(collector.createRows(to));
-        }
+        return collector.createRows(to);
     }
 }

@@ -47,7 +47,7 @@ public final class LaneMemory {
     LaneMemory(long heapBytes) {
         quotaBytes = heapBytes * 7 / 16;
         snapshotQuotaBytes = heapBytes / 16;
-        trailingQuotaBytes = heapBytes / 16;
+        trailingQuotaBytes = heapBytes / 8;
     }
 
     /** Stops the largest scans while stable state alone exceeds the quota, and then discards the largest tentative states. */
@@ -62,7 +62,7 @@ public final class LaneMemory {
                             + sumBytes(Holder::getStableBytes) + " bytes, which exceeds their memory quota of "
                             + quotaBytes + " bytes"));
         }
-        while (sumBytes(Holder::getTrailingBytes) > (computeFreeBytes() < 0 ? 0 : trailingQuotaBytes)) {
+        while (sumBytes(Holder::getTrailingBytes) > (computeFreeBytes() < 0 ? 0 : trailingQuotaBytes * 3 / 2)) {
             findLargest(Holder::getTrailingBytes).discardTrailingLane();
         }
         while (computeFreeBytes() < 0 && sumBytes(Holder::getTentativeBytes) > 0) {

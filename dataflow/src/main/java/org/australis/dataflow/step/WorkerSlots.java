@@ -68,6 +68,7 @@ public final class WorkerSlots {
     private final PriorityQueue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparingLong(Waiter::order).thenComparingLong(Waiter::sequence));
     private final int slotCount;
+    private long queuedNanos;
     private int freeCount;
     private int runningCount;
     private long nextSequence;
@@ -77,6 +78,22 @@ public final class WorkerSlots {
         this.kind = kind;
         this.slotCount = slotCount;
         freeCount = slotCount;
+    }
+
+    /**
+     * Returns whether a step is short enough for {@link #queueStep}. A slot is granted once per turn of the event loop, which is too
+     * rare for many short steps on a busy node.
+     */
+    public boolean canQueueStep(long estimatedNanos) {
+        return estimatedNanos <= kind.sliceNanos && queuedNanos <= 2 * kind.sliceNanos * slotCount;
+    }
+
+    /** Runs {@code work} without a slot, after the steps that are already queued. */
+    public <T> CompletableFuture<T> queueStep(long estimatedNanos, Supplier<T> work) {
+        queuedNanos += estimatedNanos;
+        CompletableFuture<T> result = scheduler.queueOnWorker(work);
+        Futures.addCallbacks(result, _ -> queuedNanos -= estimatedNanos, _ -> queuedNanos -= estimatedNanos);
+        return result;
     }
 
     /** Passes a slot to {@code user}, who must release it. Waiters are served in ascending {@code order}. */

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.australis.core.io.Storage;
 import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.ingest.log.EncodedEntry;
 import org.junit.jupiter.api.Test;
@@ -44,33 +43,16 @@ class BufferMemoryTest {
                 .allMatch(row -> row.equals(rows.get((int) row.time())));
         assertThat(cluster.service.getStatistics().bufferedBytes()).isLessThanOrEqualTo((1 << 20) / 12);
         cluster.world.runFor(31 * SECOND);
-        assertThat(cluster.world.getProcess("reader").getEnvironment().storage().listFiles("input-spill"))
-                .isEmpty();
+        assertThat(cluster.service.getStatistics().spilledBytes()).isZero();
     }
 
     @Test
-    void damagedSpilledRowsAreFetchedAgain() {
-        ScanReader reader = cluster.openReader();
-        List<Row> rows = pushRowsBeyondTheMemoryLimit();
-
-        Storage.File file =
-                cluster.world.getProcess("reader").getEnvironment().storage().open("input-spill/0");
-        file.overwrite(1000, new byte[100]);
-
-        assertThat(cluster.readRows(reader, 0, rows.size(), true))
-                .hasSameSizeAs(rows)
-                .allMatch(row -> row.equals(rows.get((int) row.time())));
-        assertThat(cluster.service.getStatistics().fetchedBytes()).isPositive();
-    }
-
-    @Test
-    void congestedDiskGetsNoSpilledRows() {
+    void recentRowsStayReadableWhileTheDiskIsCongested() {
         ScanReader reader = cluster.openReader();
         cluster.world.getProcess("reader").getDisk().setCongested(true);
-
         List<Row> rows = pushRowsBeyondTheMemoryLimit();
+        cluster.world.getNetwork().isolate("reader");
 
-        assertThat(cluster.world.getProcess("reader").getDisk().listFiles()).isEmpty();
         assertThat(cluster.readRows(reader, 0, rows.size(), false)).hasSameSizeAs(rows);
     }
 

@@ -46,6 +46,10 @@ public record EncodedRows(int rowCount, long firstRowTime, long rowsEnd, long de
                 Math.round(rowCount * overlap / ((double) (rowsEnd / 2 - firstRowTime / 2) + 1)), 1, rowCount);
     }
 
+    public EncodedRows withPayload(ChunkedBytes newPayload) {
+        return new EncodedRows(rowCount, firstRowTime, rowsEnd, decodedBytes, newPayload);
+    }
+
     public Batch decodeBatch() {
         return rowCount == 0 ? Batch.EMPTY : DividedBatchCodec.readBatch(new WireReader(payload));
     }

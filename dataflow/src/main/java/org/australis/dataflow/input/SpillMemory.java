@@ -1,0 +1,84 @@
+package org.australis.dataflow.input;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.core.wire.ChunkedBytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pages of direct memory for the payloads that do not fit in the heap. A file would refuse them just when they are needed, because a
+ * correction saturates the disk. The memory is allocated on demand, and then reused.
+ */
+final class SpillMemory {
+    private static final int PAGE_BYTES = 1024;
+    private static final int PAGES_PER_SLAB = 256;
+
+    /** A stored payload. */
+    record Location(int[] pages, int length) {}
+
+    private final long maxPageCount;
+    private final List<ByteBuffer> slabs = new ArrayList<>();
+    private final IntArrayList freePages = new IntArrayList();
+    private int usedPageCount;
+
+    SpillMemory(long maxBytes) {
+        maxPageCount = maxBytes / PAGE_BYTES;
+    }
+
+    long getByteCount() {
+        return (long) usedPageCount * PAGE_BYTES;
+    }
+
+    /** Returns null if too few pages are free. */
+    @Nullable
+    Location tryWritePayload(ChunkedBytes payload) {
+        int pageCount = Math.ceilDiv(payload.getSize(), PAGE_BYTES);
+        if (pageCount > maxPageCount - usedPageCount) {
+            return null;
+        }
+        byte[] bytes = payload.toByteArray();
+        int[] pages = new int[pageCount];
+        for (int index = 0; index < pageCount; index++) {
+            int page = allocatePage();
+            int offset = index * PAGE_BYTES;
+            pages[index] = page;
+            slabs.get(page / PAGES_PER_SLAB)
+                    .put(
+                            page % PAGES_PER_SLAB * PAGE_BYTES,
+                            bytes,
+                            offset,
+                            Math.min(PAGE_BYTES, payload.getSize() - offset));
+        }
+        return new Location(pages, payload.getSize());
+    }
+
+    ChunkedBytes readPayload(Location location) {
+        byte[] bytes = new byte[location.length()];
+        for (int offset = 0; offset < bytes.length; offset += PAGE_BYTES) {
+            int page = location.pages()[offset / PAGE_BYTES];
+            slabs.get(page / PAGES_PER_SLAB)
+                    .get(
+                            page % PAGES_PER_SLAB * PAGE_BYTES,
+                            bytes,
+                            offset,
+                            Math.min(PAGE_BYTES, bytes.length - offset));
+        }
+        return ChunkedBytes.wrapArray(bytes);
+    }
+
+    void releasePayload(Location location) {
+        freePages.addElements(freePages.size(), location.pages());
+        usedPageCount -= location.pages().length;
+    }
+
+    private int allocatePage() {
+        int page = freePages.isEmpty() ? usedPageCount : freePages.popInt();
+        if (page / PAGES_PER_SLAB == slabs.size()) {
+            slabs.add(ByteBuffer.allocateDirect(PAGES_PER_SLAB * PAGE_BYTES));
+        }
+        usedPageCount++;
+        return page;
+    }
+}
