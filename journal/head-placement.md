@@ -40,6 +40,12 @@ the rows of `sky_hotspot` and one more small column. Only variable-length column
 
 Wrong guess: that CPU would limit a group. Memory does, and through the tentative copy rather than the stable state.
 
+## Large groups and ingest members
+
+In the first storms, the six nodes with unselective families were also home members, and their full collections stopped their regions' commits. They now take the
+third node of a region, and the regional heads take the members. In one 30 s storm each, with other changes between them, `site_cluster` had 563 late rows before
+and 4 after. Pruning and sharing in the engine lowered the estimates to 100 KiB per pane and 0.75 MiB per scan.
+
 ## Limits
 
 - The estimates are constants from one workload, since a query is usually created before its table has rows. A group whose real state is

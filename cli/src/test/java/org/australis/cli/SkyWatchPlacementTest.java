@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.ScanStreams;
 import org.australis.core.batch.BatchCodec;
@@ -66,6 +67,19 @@ class SkyWatchPlacementTest {
                         .values())
                 .isNotEmpty()
                 .allMatch(headCount -> headCount <= 12);
+        List<String> homeMembers = cluster.getCatalog().list(PartitionEntry.KIND).stream()
+                .filter(partition -> partition.id().table().equals(SkyWatchWorkload.DETECTIONS_TABLE))
+                .flatMap(partition -> partition.members().stream()
+                        .filter(member -> cluster.getConfig()
+                                .findRegion(member)
+                                .equals(partition.id().region())))
+                .toList();
+        assertThat(cluster.getCatalog().list(QueryEntry.KIND).stream()
+                        .filter(query -> query.name().matches("(beam_health|sky_hotspot|brightest).*"))
+                        .flatMap(query -> query.listOutputNodes().stream())
+                        .distinct())
+                .as("the nodes of the unselective families")
+                .doesNotContainAnyElementsOf(homeMembers);
     }
 
     private static Map<Session, List<Selection>> collectSelections(CatalogSnapshot catalog) {

@@ -126,6 +126,8 @@ final class ChainLayout {
         }
         return regions.preferMatching(
                         region -> config.listNodeNames(region).stream().anyMatch(this::hasGroupOfNextChain))
+                .preferMatching(region -> config.listNodeNames(region).stream()
+                        .anyMatch(node -> loads.getHeads().canStartGroup(node, plan)))
                 .preferLowest(this::estimateRegionLoad)
                 .getFirst();
     }

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.core.config.ClusterConfig;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
 import org.australis.core.selection.Selection;
@@ -23,14 +25,20 @@ import org.australis.engine.plan.QueryPlan;
 final class HeadGroups {
     private static final int MAX_HEADS_PER_NODE = 48;
 
-    /** With a tentative copy, this state takes 3/8 of a 256 MiB heap. */
-    private static final double MAX_STATE_BYTES_PER_NODE = 48 << 20;
+    /** With a tentative copy, this state takes a quarter of a 256 MiB heap. */
+    private static final double MAX_STATE_BYTES_PER_NODE = 32 << 20;
 
     /** The state of a scan of all streams, and of the operators that read it. */
-    private static final double SCAN_STATE_BYTES = 1536 << 10;
+    private static final double SCAN_STATE_BYTES = 768 << 10;
+
+    /** The memory of a home member's recent rows and queues. */
+    private static final double HOME_MEMBER_BYTES = 16 << 20;
+
+    /** The state of heads with few streams that a home member takes before they use other nodes. */
+    private static final double LARGE_GROUP_RESERVE_BYTES = 4 << 20;
 
     /** The state of one pane of a hopping window. */
-    private static final double PANE_STATE_BYTES = 160 << 10;
+    private static final double PANE_STATE_BYTES = 100 << 10;
 
     /**
      * What similar selections have in common. Their ranges probably overlap.
@@ -43,13 +51,23 @@ final class HeadGroups {
             List<Integer> constrainedColumns,
             List<Integer> variableLengthColumns) {}
 
+    /** A node that admits the rows of {@code table} in its region, or sends them to the heads. */
+    private record HomeMember(String node, String table) {}
+
     private final CatalogSnapshot snapshot;
+    private final Set<HomeMember> homeMembers;
     private final Map<String, List<QueryPlan>> plansByNode = new HashMap<>();
     private final Map<String, Double> stateBytesByNode = new HashMap<>();
     private final IdentityHashMap<QueryPlan, Set<ScanKey>> cachedKeys = new IdentityHashMap<>();
 
-    HeadGroups(CatalogSnapshot snapshot) {
+    HeadGroups(ClusterConfig config, CatalogSnapshot snapshot) {
         this.snapshot = snapshot;
+        homeMembers = snapshot.list(PartitionEntry.KIND).stream()
+                .flatMap(partition -> partition.members().stream()
+                        .filter(member ->
+                                config.findRegion(member).equals(partition.id().region()))
+                        .map(member -> new HomeMember(member, partition.id().table())))
+                .collect(Collectors.toSet());
     }
 
     void addHead(String node, QueryPlan plan) {
@@ -65,9 +83,27 @@ final class HeadGroups {
                 && plans.stream().anyMatch(other -> findKeys(other).equals(findKeys(plan)));
     }
 
-    /** Returns the lowest rank for a node whose group {@code plan} can join, and else for the one with the most capacity for a new group. */
+    /**
+     * Returns the lowest rank for a node whose group {@code plan} can join, and else for the one with the most capacity for a new group.
+     * A group that reads a whole table avoids its home members, whose pauses would delay the input of every query.
+     * Other heads take those nodes first, and so stay away from the large groups.
+     */
     double rankNode(String node, QueryPlan plan) {
-        return canJoinGroup(node, plan) ? -1 : Math.floor(getStateBytes(node) / SCAN_STATE_BYTES);
+        if (canJoinGroup(node, plan)) {
+            return -1;
+        }
+        boolean readsWholeTable = plan.scans().stream().anyMatch(scan -> scan.streamPredicate() == null);
+        boolean isHomeMember =
+                plan.scans().stream().anyMatch(scan -> homeMembers.contains(new HomeMember(node, scan.table())));
+        double reservedBytes = readsWholeTable
+                ? (isHomeMember ? HOME_MEMBER_BYTES : 0)
+                : (isHomeMember ? 0 : LARGE_GROUP_RESERVE_BYTES);
+        return Math.floor((getStateBytes(node) + reservedBytes) / SCAN_STATE_BYTES);
+    }
+
+    /** Returns whether {@code node} is better for a new group than a home member without heads. */
+    boolean canStartGroup(String node, QueryPlan plan) {
+        return rankNode(node, plan) < Math.floor(HOME_MEMBER_BYTES / SCAN_STATE_BYTES);
     }
 
     private double getStateBytes(String node) {

@@ -28,7 +28,7 @@ final class NodeLoads {
     private final HeadGroups heads;
 
     NodeLoads(ClusterConfig config, CatalogSnapshot snapshot) {
-        heads = new HeadGroups(snapshot);
+        heads = new HeadGroups(config, snapshot);
         config.catalogVoters().forEach(voter -> addLoad(voter, VOTER_LOAD));
         snapshot.list(PartitionEntry.KIND)
                 .forEach(partition -> partition.members().forEach(member -> addLoad(member, INGEST_MEMBER_LOAD)));

@@ -173,8 +173,8 @@ class QueryPlacerTest {
                 }
             }
         }
-        // A node has the memory for 32 such heads.
-        assertThat(headCountsByNode.values()).hasSize(12).containsOnly(32, 170 % 32);
+        // A node has the memory for 42 such heads.
+        assertThat(headCountsByNode.values()).hasSize(10).containsOnly(42, 170 % 42);
         assertThat(scanConsumers).hasSizeLessThanOrEqualTo(30);
         assertThat(Collections.max(stageLoadsByNode.values())).isLessThanOrEqualTo(76);
     }
