@@ -88,6 +88,13 @@ final class CatalogCopy {
         return true;
     }
 
+    /** Stores the first version, and calls back when it is durable. Unlike an update, it throws if the disk is full. */
+    void writeBase(long id, CatalogState state, Runnable callback) {
+        catalogId = id;
+        log.compact(encodeRecord(state.createDelta(0)));
+        log.runWhenDurable(callback);
+    }
+
     private void applyDelta(CatalogDelta delta) {
         CatalogState nextState = receivedState.applyDelta(delta);
         receivedState = nextState;

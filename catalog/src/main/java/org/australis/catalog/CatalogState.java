@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.australis.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,14 @@ public final class CatalogState implements CatalogSnapshot {
         return entriesByKey.values().stream()
                 .mapToLong(CatalogEntry::computeJsonBytes)
                 .sum();
+    }
+
+    /** Returns the version of each key, apart from those of {@code omittedKinds}. */
+    Map<String, Long> listEntryVersions(List<CatalogKind<?>> omittedKinds) {
+        return entriesByKey.values().stream()
+                .filter(entry ->
+                        omittedKinds.stream().noneMatch(kind -> entry.getKey().startsWith(kind.toKey(""))))
+                .collect(Collectors.toMap(CatalogEntry::getKey, CatalogEntry::getVersion));
     }
 
     /** Returns whether {@code delta} comes from a state with another history. */

@@ -28,6 +28,8 @@ public final class Main {
             InitCommand.class,
             NodeCommand.class,
             NodesCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             AotCacheCommand.class,
             DemoCommand.class,
             ClusterCommand.class,

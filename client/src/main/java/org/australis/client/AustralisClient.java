@@ -1,5 +1,6 @@
 package org.australis.client;
 
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Environment;
 import org.australis.core.schema.TableDefinition;
+import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
@@ -146,6 +148,11 @@ public final class AustralisClient implements AutoCloseable {
     /** Lets a restored cluster accept input and all tokens again. Returns false if it was not held. */
     public boolean releaseCluster() {
         return loop.call(admin::releaseCluster).wasHeld();
+    }
+
+    /** Calls one node once. It is for the commands of the same release, and not a stable interface. */
+    public <Q, R> R callNode(String node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        return loop.call(() -> endpoint.rpc().call(node, method, request, timeout.toNanos()));
     }
 
     public TableDescription describeTable(String table) {

@@ -75,7 +75,7 @@ final class CopyDirectories {
         storage.delete(getParent(id));
     }
 
-    private static String getParent(PartitionId id) {
+    static String getParent(PartitionId id) {
         return "ingest/" + URLEncoder.encode(id.table(), StandardCharsets.UTF_8) + "@"
                 + URLEncoder.encode(id.region(), StandardCharsets.UTF_8);
     }

@@ -1,6 +1,8 @@
 package org.australis.ingest;
 
 import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.TableEntry;
@@ -51,6 +53,8 @@ final class HostedPartition implements Member.Listener {
     private final PauseFiller pauseFiller;
     private final TrimLimit trimLimit;
     private final RetentionHorizon retentionHorizon;
+    private final String directory;
+    private final Set<RetainedCopy> trimBlockers = new HashSet<>();
     private ClockSkew clockSkew = ClockSkew.DEFAULT;
     private long clockSkewVersion;
     private long nextMaintenanceNanos;
@@ -66,6 +70,7 @@ final class HostedPartition implements Member.Listener {
             long maxChunkBytes) {
         this.endpoint = endpoint;
         this.catalog = catalog;
+        this.directory = directory;
         String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
         long retentionNanos =
                 retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
@@ -90,6 +95,15 @@ final class HostedPartition implements Member.Listener {
 
     Member getMember() {
         return member;
+    }
+
+    String getDirectory() {
+        return directory;
+    }
+
+    /** No row is trimmed while this set has an element. */
+    Set<RetainedCopy> getTrimBlockers() {
+        return trimBlockers;
     }
 
     SourceGateway getGateway() {
@@ -189,7 +203,7 @@ final class HostedPartition implements Member.Listener {
         long limit = trimLimit.requestLimit(store.getLog().findTrimmableEnd(expiredBefore));
         long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
         member.setRetentionStart(retentionStart);
-        store.checkpointAndTrim(retentionStart);
+        store.checkpointAndTrim(trimBlockers.isEmpty() ? retentionStart : Timestamps.BEGINNING);
         store.removeDamagedEntries();
     }
 }

@@ -168,6 +168,13 @@ public final class IngestService implements LocalPartitions {
                 .toList();
     }
 
+    /** Suspends the trimming of each copy on this node. */
+    public List<RetainedCopy> retainCopies() {
+        return partitions.values().stream()
+                .map(partition -> new RetainedCopy(partition, () -> partitions.containsValue(partition)))
+                .toList();
+    }
+
     private void learnEntries(CatalogSnapshot snapshot) {
         snapshot.list(PartitionEntry.KIND).forEach(this::learnEntry);
     }

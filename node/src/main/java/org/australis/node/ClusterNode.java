@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogImage;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.CommittedCatalog;
 import org.australis.catalog.ReplicatedCatalog;
@@ -133,6 +134,12 @@ public final class ClusterNode {
     /** Returns the leader's version of the catalog if the leader answers, and otherwise that of this node's copy. */
     public CompletableFuture<Long> fetchCatalogVersion() {
         return catalog.trySynchronize().thenApply(CatalogSnapshot::getVersion);
+    }
+
+    /** Returns the catalog with every committed change. It needs a majority of the voters. */
+    public CompletableFuture<CatalogImage> fetchCatalogImage() {
+        return catalog.readCommittedState(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS)
+                .thenApply(state -> new CatalogImage(catalog.getCatalogId(), state));
     }
 
     public Catalog getCatalog() {

@@ -193,6 +193,19 @@ final class BufferedFile implements Storage.File {
         };
     }
 
+    /** Without a known head, an append could be followed by a sync marker that exceeds the captured size. */
+    FileSnapshot.Capture captureState() {
+        long capturedSize = size;
+        long capturedReplacementCount = replacementCount;
+        byte[] capturedHead = head == null ? new byte[0] : head.clone();
+        return new FileSnapshot.Capture(
+                path,
+                size,
+                capturedHead,
+                () -> replacementCount == capturedReplacementCount
+                        && (capturedHead.length > 0 || size == capturedSize));
+    }
+
     void closeReadChannel() {
         FileChannel channel = readChannel;
         readChannel = null;

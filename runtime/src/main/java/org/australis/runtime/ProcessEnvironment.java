@@ -158,6 +158,11 @@ public final class ProcessEnvironment implements AutoCloseable {
         return Objects.requireNonNull(nodeStorage).getStatistics();
     }
 
+    /** Captures existing files of a node's storage. Call it on the loop. */
+    public CompletableFuture<FileSnapshot> takeSnapshot(List<String> paths) {
+        return Objects.requireNonNull(nodeStorage).takeSnapshot(paths);
+    }
+
     public boolean isLoopThread() {
         return loop.isLoopThread();
     }

@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
 
@@ -170,6 +172,29 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
     @Override
     public long getUsableBytes() {
         return queue.getUsableBytes();
+    }
+
+    /** Captures the existing files at {@code paths} now. The result fails with INTERNAL if they cannot be linked. */
+    CompletableFuture<FileSnapshot> takeSnapshot(List<String> paths) {
+        FileSnapshot snapshot = new FileSnapshot(
+                context.root(),
+                paths.stream()
+                        .map(path -> Objects.requireNonNull(tree.findFile(normalizePath(path)))
+                                .captureState())
+                        .toList());
+        CompletableFuture<FileSnapshot> result = new CompletableFuture<>();
+        queue.submit(0, () -> {
+            try {
+                snapshot.createLinks();
+                context.loop().execute(() -> result.complete(snapshot));
+            } catch (IOException | UncheckedIOException exception) {
+                var error = new AustralisException(
+                        AustralisException.Code.INTERNAL, "cannot create hard links: " + exception, exception);
+                context.loop().execute(() -> result.completeExceptionally(error));
+            }
+        });
+        queue.wakeWriter();
+        return result;
     }
 
     /** Any thread may call it. */

@@ -16,6 +16,8 @@ import org.australis.runtime.security.ClusterCredentials;
 import org.australis.runtime.security.TlsContext;
 import org.australis.server.api.ApiRouter;
 import org.australis.server.api.LocalNode;
+import org.australis.server.backup.BackupService;
+import org.australis.server.backup.ClusterRestore;
 import org.australis.server.http.HttpServer;
 import org.australis.server.select.SelectService;
 import org.australis.server.select.SelectSession;
@@ -51,7 +53,7 @@ public final class NodeServer implements AutoCloseable {
                         Endpoints.createNode(nodeName, config, process.getEnvironment(), nodeToken, adminTokenHash))
                 .join();
         ClusterNode clusterNode =
-                process.compute(() -> startClusterNode(endpoint)).join();
+                process.compute(() -> startClusterNode(process, endpoint)).join();
         client = AustralisClient.attach(process, endpoint);
         NodeMetrics metrics = new NodeMetrics(process, clusterNode);
 
@@ -75,6 +77,7 @@ public final class NodeServer implements AutoCloseable {
         TlsContext tls = directory
                 .getCredentials()
                 .loadTlsContext(config, config.getNode(nodeName).name());
+        ClusterRestore.requireNoIncompleteRestore(directory.getDataDirectory(nodeName));
         ProcessEnvironment process =
                 ProcessEnvironment.startNode(config, nodeName, directory.getDataDirectory(nodeName), tls);
         try {
@@ -120,12 +123,13 @@ public final class NodeServer implements AutoCloseable {
         return router;
     }
 
-    private static ClusterNode startClusterNode(Endpoint endpoint) {
+    private static ClusterNode startClusterNode(ProcessEnvironment process, Endpoint endpoint) {
         ClusterNode node = new ClusterNode(endpoint, NodeMetrics::getHeapUsedBytes);
         SourceSender.deleteSpools(endpoint.storage());
         QuerySubscription.deleteSpools(endpoint.storage());
         var _ = node.awaitFirstScan().thenRun(HeapPreToucher::startIfEnabled);
         node.start();
+        new BackupService(process, endpoint, node).start();
         return node;
     }
 }

@@ -54,6 +54,13 @@ class ProtocolAuthorizationTest extends AuthorizationFixture {
             Map.entry("lease_record", "admin read"),
             Map.entry("force_vote", "admin"),
             Map.entry("release_cluster", "admin"),
+            Map.entry("backup_open_session", "admin"),
+            Map.entry("backup_capture_catalog", "admin"),
+            Map.entry("backup_capture_files", "admin"),
+            Map.entry("backup_resume_trimming", "admin"),
+            Map.entry("backup_read_block", "admin"),
+            Map.entry("backup_verify_session", "admin"),
+            Map.entry("backup_close_session", "admin"),
             Map.entry("list_nodes", "admin read ingest"),
             Map.entry("set_node_state", "admin"));
     private static final Map<Service, String> ROLES_BY_SERVICE = Map.of(

@@ -142,8 +142,15 @@ final class DurableRaftStore implements RaftStore {
 
     /** Founds a group that continues catalog {@code catalogId} from {@code state}. This voter is its only member. */
     void restoreGroup(long catalogId, CatalogState state) {
+        restoreGroup(List.of(id.node()), catalogId, state);
+    }
+
+    /** Like the other overload, for a group of {@code voters}. Each of them must get the same arguments. */
+    void restoreGroup(List<String> voters, long catalogId, CatalogState state) {
         id = new VoterId(id.node(), catalogId);
-        founders = List.of(id);
+        founders = voters.stream()
+                .<RaftEndpoint>map(voter -> new VoterId(voter, catalogId))
+                .toList();
         voting = true;
         term = 1;
         snapshot = MODELS.createSnapshotChunkBuilder()

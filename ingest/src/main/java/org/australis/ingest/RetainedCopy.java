@@ -1,0 +1,77 @@
+package org.australis.ingest;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.ingest.replication.CopyState;
+import org.australis.ingest.replication.Member;
+import org.australis.protocol.source.LogPosition;
+
+/** A node's copy of a partition, which is not trimmed until {@link #resumeTrimming}. A backup reads its files. Use it on the event loop. */
+public final class RetainedCopy {
+    private final HostedPartition partition;
+    private final Member member;
+    private final BooleanSupplier isOpen;
+
+    RetainedCopy(HostedPartition partition, BooleanSupplier isOpen) {
+        this.partition = partition;
+        this.isOpen = isOpen;
+        member = partition.getMember();
+        partition.getTrimBlockers().add(this);
+    }
+
+    /** Returns a directory in which a node finds a restored copy. */
+    public static String formatRestoredDirectory(PartitionId id) {
+        return CopyDirectories.getParent(id) + "/restored";
+    }
+
+    /** Returns whether a copy needs the file at {@code relativePath} in its directory. */
+    public static boolean isDurableFile(String relativePath) {
+        return !relativePath.startsWith("offers/");
+    }
+
+    public PartitionEntry getEntry() {
+        return member.getEntry();
+    }
+
+    public String getDirectory() {
+        return partition.getDirectory();
+    }
+
+    /** Returns whether the files have every retained entry that the replica sets up to {@link #getEntry} have committed. */
+    public boolean isComplete() {
+        boolean hasKeptItsLog = member.isMember()
+                && getEntry().predecessors().isEmpty()
+                && member.getCopyState() == CopyState.CURRENT
+                && member.isHistoryComplete();
+        return isOpen.getAsBoolean()
+                && (member.isCurrent() || hasKeptItsLog)
+                && member.getStore().getUnrepairedFiles().isEmpty();
+    }
+
+    public LogPosition getLastPosition() {
+        return member.getStore().getLogged().getLastPosition();
+    }
+
+    public boolean isLogged(LogPosition position) {
+        return isOpen.getAsBoolean()
+                && member.getStore().getLogged().getOutline().contains(position);
+    }
+
+    public boolean isCommitted(LogPosition position) {
+        return member.getStore().getCommitted().getOutline().contains(position);
+    }
+
+    public List<String> listPausedStreams() {
+        return member.getStore().getLogged().getStreams().stream()
+                .filter(stream -> stream.getState() == StreamState.PAUSED)
+                .map(stream -> stream.getDefinition().name())
+                .toList();
+    }
+
+    /** Idempotent. */
+    public void resumeTrimming() {
+        partition.getTrimBlockers().remove(this);
+    }
+}

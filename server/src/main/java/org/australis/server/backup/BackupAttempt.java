@@ -1,0 +1,140 @@
+package org.australis.server.backup;
+
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.australis.catalog.CatalogImage;
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
+import org.australis.server.backup.BackupMethods.Capture;
+import org.australis.server.backup.BackupMethods.CaptureRequest;
+import org.australis.server.backup.BackupMethods.FileId;
+import org.australis.server.backup.BackupMethods.PausedStream;
+import org.australis.server.backup.BackupMethods.SourceFile;
+import org.australis.server.backup.Manifest.StoredFile;
+
+/** Captures and downloads the whole cluster once. The captures count only if the catalog has the same definitions before and after them. */
+final class BackupAttempt {
+    private record StoredCatalog(StoredFile file, CatalogImage image) {}
+
+    private final ClusterConfig config;
+    private final NodeSessions sessions;
+    private final BlockStore blocks;
+    private final FileDownloader downloader;
+
+    /** The nodes that may reach the catalog leader, voters first. */
+    private final Deque<String> catalogNodes = new ArrayDeque<>();
+
+    BackupAttempt(ClusterConfig config, NodeSessions sessions, BlockStore blocks, FileDownloader downloader) {
+        this.config = config;
+        this.sessions = sessions;
+        this.blocks = blocks;
+        this.downloader = downloader;
+    }
+
+    /** Returns a manifest whose blocks are durable. {@code catalogIdCheck} may throw before any file is captured. */
+    Manifest copyCluster(LongConsumer catalogIdCheck) {
+        long time = Timestamps.fromInstant(Instant.now());
+        sessions.openSessions(
+                config.nodes().stream().map(ClusterConfig.Node::name).toList());
+        sessions.getReports().keySet().stream()
+                .sorted(Comparator.comparing(node -> !config.catalogVoters().contains(node)))
+                .limit(config.catalogVoters().size() + 1L)
+                .forEach(catalogNodes::add);
+        CatalogImage earlierImage = downloadCatalog().image();
+        catalogIdCheck.accept(earlierImage.catalogId());
+        Map<String, List<Capture>> capturesByNode = captureFiles(earlierImage);
+        StoredCatalog catalog = downloadCatalog();
+        if (!catalog.image().hasSameDefinitions(earlierImage)) {
+            throw BackupMethods.createRetryError("the catalog has changed while the files were captured");
+        }
+        List<StoredFile> files = ConcurrentTasks.mapAll(
+                        List.copyOf(sessions.getReports().keySet()),
+                        node -> downloadFiles(node, capturesByNode.getOrDefault(node, List.of())))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        List<PausedStream> pausedStreams = capturesByNode.values().stream()
+                .flatMap(List::stream)
+                .flatMap(capture -> capture.pausedStreams().stream())
+                .toList();
+        Map<String, String> regionsByNode = ClusterRestore.assignDirectories(
+                        catalog.image().state())
+                .keySet()
+                .stream()
+                .filter(config::hasNode)
+                .collect(Collectors.toMap(node -> node, config::findRegion));
+        return new Manifest(
+                time,
+                catalog.image().catalogId(),
+                sessions.getId() | 1,
+                regionsByNode,
+                pausedStreams,
+                catalog.file(),
+                files);
+    }
+
+    private Map<String, List<Capture>> captureFiles(CatalogImage image) {
+        Map<String, List<Capture>> capturesByNode = new ConcurrentHashMap<>();
+        for (Map<String, CaptureRequest> round :
+                new CapturePlanner(image.state(), sessions.getReports(), sessions.getId()).planRounds()) {
+            ConcurrentTasks.runAll(
+                    round.entrySet(),
+                    request -> capturesByNode
+                            .computeIfAbsent(request.getKey(), _ -> new ArrayList<>())
+                            .add(sessions.callNode(request.getKey(), BackupMethods.CAPTURE_FILES, request.getValue())));
+        }
+        return capturesByNode;
+    }
+
+    private List<StoredFile> downloadFiles(String node, List<Capture> captures) {
+        List<SourceFile> sourceFiles =
+                captures.stream().flatMap(capture -> capture.files().stream()).toList();
+        try {
+            if (captures.isEmpty()) {
+                return List.of();
+            }
+            sessions.callNode(node, BackupMethods.RESUME_TRIMMING, sessions.getId());
+            List<StoredFile> files = downloader.downloadFiles(sessions, node, sourceFiles);
+            sessions.callNode(node, BackupMethods.VERIFY_SESSION, sessions.getId());
+            return files;
+        } catch (AustralisException exception) {
+            downloader.distrustVersions(sourceFiles);
+            throw exception;
+        } finally {
+            sessions.closeSession(node);
+        }
+    }
+
+    private StoredCatalog downloadCatalog() {
+        while (true) {
+            String node = catalogNodes.getFirst();
+            try {
+                int size = sessions.callNode(node, BackupMethods.CAPTURE_CATALOG, sessions.getId());
+                StoredFile file = downloader.downloadFile(
+                        sessions,
+                        node,
+                        new SourceFile(
+                                FileId.CATALOG,
+                                "catalog",
+                                size,
+                                UUID.randomUUID().toString()));
+                return new StoredCatalog(file, blocks.readCatalog(file));
+            } catch (AustralisException exception) {
+                catalogNodes.removeFirst();
+                if (exception.code() != AustralisException.Code.UNAVAILABLE || catalogNodes.isEmpty()) {
+                    throw exception;
+                }
+            }
+        }
+    }
+}

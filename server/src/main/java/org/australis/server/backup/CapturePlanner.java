@@ -1,0 +1,96 @@
+package org.australis.server.backup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.placement.PlacedFragment;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.FragmentId;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.server.backup.BackupMethods.CaptureRequest;
+import org.australis.server.backup.BackupMethods.NodeReport;
+
+/**
+ * Selects one copy of each fragment and partition, and the order of their captures.
+ *
+ * <p>Stages are captured from the first to the last, so a producer still has the output that its consumer's checkpoint needs, or computes
+ * it again. Partitions come last, so that they have the input of all captured output. They are not trimmed meanwhile.
+ */
+final class CapturePlanner {
+    private final CatalogSnapshot catalog;
+    private final Map<String, NodeReport> reportsByNode;
+    private final long sessionId;
+
+    CapturePlanner(CatalogSnapshot catalog, Map<String, NodeReport> reportsByNode, long sessionId) {
+        this.catalog = catalog;
+        this.reportsByNode = reportsByNode;
+        this.sessionId = sessionId;
+    }
+
+    static FragmentId createFragmentId(PlacedFragment fragment) {
+        return new FragmentId(fragment.query().id(), fragment.stage(), fragment.partition());
+    }
+
+    /** Returns the requests of each round, by node. Throws UNAVAILABLE if a fragment or a partition has no usable copy. */
+    List<Map<String, CaptureRequest>> planRounds() {
+        Map<Integer, Map<String, CaptureRequest>> roundsByStage = new TreeMap<>();
+        for (PlacedFragment fragment : PlacedFragment.listFragments(catalog)) {
+            getRequest(roundsByStage.computeIfAbsent(fragment.stage(), _ -> new TreeMap<>()), selectReplica(fragment))
+                    .fragments()
+                    .add(createFragmentId(fragment));
+        }
+        Map<String, CaptureRequest> lastRound = new TreeMap<>();
+        for (PartitionEntry partition : catalog.list(PartitionEntry.KIND)) {
+            getRequest(lastRound, selectMember(partition)).partitions().add(partition);
+        }
+        return Stream.concat(roundsByStage.values().stream(), Stream.of(lastRound))
+                .toList();
+    }
+
+    private CaptureRequest getRequest(Map<String, CaptureRequest> round, String node) {
+        return round.computeIfAbsent(node, _ -> new CaptureRequest(sessionId, new ArrayList<>(), new ArrayList<>()));
+    }
+
+    private String selectMember(PartitionEntry partition) {
+        return partition.members().stream()
+                .filter(node ->
+                        findReport(node).anyMatch(report -> report.partitions().contains(partition)))
+                .findFirst()
+                .orElseThrow(() -> createMissingCopyError("ingest partition " + partition.id(), partition.members()));
+    }
+
+    /** The files of two replicas differ, so the first usable one keeps successive backups incremental. */
+    private String selectReplica(PlacedFragment fragment) {
+        List<FragmentStatus> statuses = fragment.listReplicas().stream()
+                .flatMap(this::findReport)
+                .flatMap(report -> report.fragments().stream())
+                .filter(fragment::matchesStatus)
+                .toList();
+        boolean haveAllAnswered = statuses.size() == fragment.listReplicas().size();
+        long durableEnd =
+                statuses.stream().mapToLong(FragmentStatus::checkpointTime).reduce(Timestamps.BEGINNING, Math::max);
+        return statuses.stream()
+                // A replica with a lost or an old disk cannot stand in for a silent one.
+                .filter(status -> haveAllAnswered || status.frontierFinal())
+                .filter(status -> status.stableFrontier() >= durableEnd
+                        && !status.hasUnresolvedDamage()
+                        && !status.failure().equals(FragmentStatus.TRIMMED_INPUT))
+                .map(FragmentStatus::node)
+                .findFirst()
+                .orElseThrow(() -> createMissingCopyError(fragment.formatName(), fragment.listReplicas()));
+    }
+
+    private Stream<NodeReport> findReport(String node) {
+        return Stream.ofNullable(reportsByNode.get(node));
+    }
+
+    private static AustralisException createMissingCopyError(String subject, List<String> nodes) {
+        return BackupMethods.createRetryError("no node that answers has a complete copy of " + subject
+                + "; its nodes are " + String.join(", ", nodes));
+    }
+}
