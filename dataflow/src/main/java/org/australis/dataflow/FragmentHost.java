@@ -31,6 +31,7 @@ import org.australis.dataflow.input.InputService;
 import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.input.member.InputServer;
 import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.dataflow.replay.ReplayService;
 import org.australis.dataflow.step.ScanErrors;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
@@ -55,7 +56,8 @@ public final class FragmentHost {
     private final StepResources resources;
     private final InputServer inputServer;
     private final InputService input;
-    private final HeadHost heads;
+    private final ReplayService replay;
+private final HeadHost heads;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final ReaderLeases readerLeases;
     private final IngestFloors ingestFloors;
@@ -85,7 +87,8 @@ public final class FragmentHost {
         resources = new StepResources(endpoint.scheduler(), endpoint.capacities());
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
-        heads = new HeadHost(endpoint, resources, input);
+        replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
+heads = new HeadHost(endpoint, resources, input, replay);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 
@@ -98,6 +101,7 @@ public final class FragmentHost {
                         _ -> new ReplicaUpload(
                                 this, scheduler, endpoint.capacities().blockBytes()));
         inputServer.start();
+replay.start();
         Futures.addCallbacks(
                 inputServer.awaitFirstSubscription(), firstScan::complete, firstScan::completeExceptionally);
         LoadMeter meter = new LoadMeter(endpoint.environment().clock());
@@ -215,6 +219,7 @@ public final class FragmentHost {
         }
         queries.keySet().retainAll(queryIds);
         input.applyCatalog(snapshot);
+replay.applyCatalog();
         consumerCheckpoints.retainQueries(queryIds);
         heads.retainQueries(queryIds);
         failures.applyCatalog(queries, assignedFragments);

@@ -10,7 +10,9 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.chain.PlanGraph;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.input.ScanReader;
+import org.australis.dataflow.replay.ReplayService;
 import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageOutput;
@@ -43,7 +45,8 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
     /** The stable frontier of a restored state, which may be of any age, or {@code BEGINNING}. */
     private final long restoredFrontier;
 
-    private boolean isClosed;
+    private @Nullable StableReplay replay;
+private boolean isClosed;
 
     Head(
             HeadContext context,
@@ -76,8 +79,17 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
         tickListener = this::runTick;
     }
 
-    @Override
-    public void start() {
+    /** Lets a stage that reads only scans leave its backlog to jobs and peers. Call it before {@link #start}. */
+Head enableReplay(ReplayService service) {
+if (query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan)) {
+FragmentId id = new FragmentId(query.getEntry().id(), fragment.stage(), fragment.partition());
+replay = new StableReplay(service, context.environment().timeouts(), query, id, union, driver);
+driver.setReplay(replay);
+}
+return this;
+}
+
+@Override public void start() {
         context.resources().memory().addHolder(this);
         context.ticker().addListener(tickListener);
         context.ticker().requestTick();
@@ -141,18 +153,22 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
         RestoredState state = restorer.get();
         if (state != null) {
             states.replaceStableState(HeadProgram.compileScans(query, fragment, state.getProgram()), state);
+if (replay != null) {
+replay.recordInstallation();
+}
             context.ticker().requestTick();
         }
     }
 
-    /** Each head replays its own backlog. */
-    @Override
-    public @Nullable String findCopySource() {
-        return null;
-    }
+    @Override public @Nullable String findCopySource() {
+return replay == null ? null : replay.findCopySource();
+}
 
-    @Override
-    public void endStandby() {}
+@Override public void endStandby() {
+if (replay != null) {
+replay.endStandby();
+}
+}
 
     @Override
     public boolean isInputTrimmed() {
@@ -193,7 +209,10 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
         isClosed = true;
         context.ticker().removeListener(tickListener);
         context.resources().memory().removeHolder(this);
-        StableState state = driver.close();
+        if (replay != null) {
+replay.close();
+}
+StableState state = driver.close();
         union.getInputs().close();
         return state;
     }

@@ -9,6 +9,7 @@ import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.input.InputProvider;
+import org.australis.dataflow.replay.ReplayService;
 import org.australis.dataflow.stage.StageRuntime;
 import org.australis.dataflow.step.ScanErrors;
 import org.australis.dataflow.step.StepResources;
@@ -18,9 +19,11 @@ import org.australis.transport.Endpoint;
 public final class HeadHost {
     private final HeadContext context;
     private final ChainHost chains;
+private final ReplayService replay;
     private final Map<FragmentId, ScanErrorCounter> scanErrorsByFragment = new LinkedHashMap<>();
 
-    public HeadHost(Endpoint endpoint, StepResources resources, InputProvider input) {
+    public HeadHost(Endpoint endpoint, StepResources resources, InputProvider input, ReplayService replay) {
+this.replay = replay;
         chains = new ChainHost(endpoint, resources);
         context = new HeadContext(endpoint.environment(), resources, input);
     }
@@ -32,9 +35,9 @@ public final class HeadHost {
                 ? scanErrorsByFragment.computeIfAbsent(id, _ -> new ScanErrorCounter())
                 : new ScanErrorCounter();
         PlanFragment fragment = new PlanFragment(id.stage(), id.partition());
-        return (program, state, output) -> query.getEntry().stages().size() == 1
+        return (program, state, output) -> (query.getEntry().stages().size() == 1
                 ? new Head(context.withNewTicker(), query, fragment, program, state, output, scanErrors)
-                : new ChainedRun(context.withNewTicker(), chains, query, fragment, program, state, output, scanErrors);
+                : new ChainedRun(context.withNewTicker(), chains, query, fragment, program, state, output, scanErrors)).enableReplay(replay);
     }
 
     public List<ScanErrors> listScanErrors() {

@@ -13,6 +13,7 @@ import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.WorkMeter;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +45,8 @@ final class LaneDriver implements StepExecutor.Listener {
     private final ArrayDeque<Runnable> stateWaiters = new ArrayDeque<>();
 
     private long newestOutputOriginNanos = OriginTimeline.NO_ORIGIN;
-    private boolean isClosed;
+    private @Nullable StableReplay replay;
+private boolean isClosed;
 
     LaneDriver(
             HeadContext context,
@@ -71,11 +73,15 @@ final class LaneDriver implements StepExecutor.Listener {
         return states;
     }
 
-    OutputConfirmer getConfirmer() {
-        return confirmer;
-    }
+OutputConfirmer getConfirmer() {
+return confirmer;
+}
 
-    StepPolicy getPolicy() {
+void setReplay(StableReplay newReplay) {
+replay = newReplay;
+}
+
+StepPolicy getPolicy() {
         return policy;
     }
 
@@ -129,10 +135,11 @@ final class LaneDriver implements StepExecutor.Listener {
             union.getInputs()
                     .releaseRowsBefore(Timestamps.subtract(
                             lanes.findMinCursor(), union.getHooks().getWarmUpDuration()));
+
             long resultFrontier =
                     union.getHooks().getResultFrontier(lanes.getStableLane().getFrontier());
             if (resultFrontier != Timestamps.BEGINNING) {
-                policy.monitorCatchUp(resultFrontier, union.getStableFrontier(), executor.getLiveNanos());
+                policy.monitorCatchUp(resultFrontier, isStandby() ? Timestamps.BEGINNING : union.getStableFrontier(), executor.getLiveNanos());
             }
             boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {
@@ -192,13 +199,18 @@ final class LaneDriver implements StepExecutor.Listener {
                 state.getProvenance()
                         .recordStep(step.getProvenances(), step.getPlan().from(), step.getEnd());
             }
-            EncodedBucket bucket = chunk.output();
+            SliceInput slice = step.getSlice();
+if (slice != null && chunk.boundary() == step.getEnd()) {
+// The output may close this head, so the state must be at the end of the chunk before it is published.
+states.finishSlice(slice, step.getEnd(), clock.monotonicNanos());
+}
+EncodedBucket bucket = chunk.output();
             if (!state.getProgram().runsStage()) {
                 union.getHooks().onScanOutput(state, bucket, chunk.errors());
             } else if (bucket != null) {
-                publishOutput(state, bucket, chunk.errors());
+                publishOutput(state, bucket, slice == null ? chunk.errors() : chunk.errors().add(slice.countErrors(chunk.boundary())));
             }
-            if (!isClosed && chunk.boundary() == step.getEnd()) {
+            if (!isClosed && slice == null && chunk.boundary() == step.getEnd()) {
                 state.endStep();
                 lanes.recordStep(step.getLane(), step.getEnd(), clock.monotonicNanos());
                 LOG.trace("{} has advanced {}", state.getProgram().getStage().name(), step.getLane());
@@ -257,7 +269,7 @@ final class LaneDriver implements StepExecutor.Listener {
         LaneState state = states.getState(lane);
         boolean mustYield = policy.mustYield(lane, union.getStableFrontier());
         if (lane.getState() == Lane.State.FETCHING || (lane.getState() == Lane.State.BLOCKED && !mustYield)) {
-            StepPlan plan = lanes.planStep(lane);
+            StepPlan plan = isStandby() && isStable(lane) ? null : lanes.planStep(lane);
             LaneStep fetchingStep = state.getStep();
             if (fetchingStep != null && (plan == null || isReadOutdated(fetchingStep, plan))) {
                 state.endStep();
@@ -285,7 +297,10 @@ final class LaneDriver implements StepExecutor.Listener {
             context.ticker().requestTickAt(startNanos);
             return;
         }
-        Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
+        if (replay != null && isStable(lane) && (replay.awaitsCommits() || tryBeginSliceStep(replay, state))) {
+return;
+}
+Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
         long limit = Math.min(
                 policy.findStepLimit(lane, plan),
                 isStable(lane) ? findStableStepLimit() : state.getLabeler().getExpiry());
@@ -302,8 +317,22 @@ final class LaneDriver implements StepExecutor.Listener {
                         isStable(lane),
                         isBacklog,
                         union.getHooks().readProducerRows(limitedPlan));
-        LaneStep step = new LaneStep(state, limitedPlan, label, read, isBacklog);
-        state.beginStep(step);
+        beginStep(new LaneStep(state, limitedPlan, label, read, isBacklog), read);
+}
+
+private boolean tryBeginSliceStep(StableReplay source, LaneState state) {
+long limit = union.getHooks().limitStep(state.getLane(), Math.min(union.getStableFrontier(), findStableStepLimit()));
+long from = source.findStepStart();
+StepPlan plan = new StepPlan(from, from < state.getOutputFrontier() ? Math.min(limit, state.getOutputFrontier()) : limit, StreamSets.EMPTY, false, false);
+CompletableFuture<StepInput> read = source.tryReadSlice(plan.limit());
+if (read != null) {
+beginStep(new LaneStep(state, plan, Label.STABLE, read, policy.findPriority(state.getLane()).isBacklog()), read);
+}
+return read != null;
+}
+
+private void beginStep(LaneStep step, CompletableFuture<StepInput> read) {
+step.getState().beginStep(step);
         Futures.addCallbacks(
                 read,
                 input -> {
@@ -361,7 +390,11 @@ final class LaneDriver implements StepExecutor.Listener {
         }
     }
 
-    private boolean isStable(Lane lane) {
+    private boolean isStandby() {
+return replay != null && replay.isStandby();
+}
+
+private boolean isStable(Lane lane) {
         return lane.equals(lanes.getStableLane());
     }
 

@@ -155,7 +155,12 @@ final class LaneOperators {
                 : encodeScanOutput(stageLimit);
     }
 
-    private void addScanRows(int port, Batch rows) {
+    /** Like {@link #computeChunk}, if {@link #addScanRows} has had all output of the scans before {@code limit}. */
+Pipeline.@Nullable Chunk runStageChunk(long limit, boolean allowsLargeOutput) {
+return stage.runChunk(limit, false, allowsLargeOutput);
+}
+
+void addScanRows(int port, Batch rows) {
         HeadProgram.Scan scan = program.getScans().get(port);
         if (program.runsStage()) {
             stage.addInput(

@@ -31,7 +31,8 @@ final class LaneStep {
     private @Nullable CompletableFuture<StepInput> read;
 
     private List<Provenance> provenances = List.of();
-    private long position;
+    private @Nullable SliceInput slice;
+private long position;
     private long to;
     private int rowCount;
 
@@ -76,7 +77,11 @@ final class LaneStep {
         return provenances;
     }
 
-    boolean isWarmUp() {
+    @Nullable SliceInput getSlice() {
+return slice;
+}
+
+boolean isWarmUp() {
         return isWarmUp;
     }
 
@@ -102,6 +107,7 @@ final class LaneStep {
     /** Records the result of the read. */
     void recordInput(StepInput input) {
         to = input.to();
+slice = input.slice();
         rowCount = Math.clamp(input.countRows(), 0, Integer.MAX_VALUE);
         provenances = input.listProvenances();
         getLane().setState(Lane.State.RUNNABLE);
@@ -138,7 +144,7 @@ final class LaneStep {
     private Optional<Chunk> computeChunk(LaneOperators operators, long from, boolean allowsLargeOutput) {
         long scanErrorCount = operators.measureScans(Pipeline::getErrorCount);
         long stageErrorCount = operators.measureStage(Pipeline::getErrorCount);
-        return Optional.ofNullable(operators.computeChunk(to, allowsLargeOutput))
+        return Optional.ofNullable(slice == null ? operators.computeChunk(to, allowsLargeOutput) : slice.computeChunk(operators, allowsLargeOutput))
                 .map(chunk -> new Chunk(
                         chunk.boundary(),
                         isWarmUp

@@ -6,16 +6,22 @@ import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.InputRows;
 import org.australis.dataflow.input.Provenance;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table rows of one step, which covers {@code [from, to)}.
  *
  * @param rowsByPort has no entry for a scan that begins after the step. The rows of a port may reach beyond {@code to}.
+ * @param slice if it is not null, it replaces the table rows
  */
-record StepInput(long from, long to, Map<Integer, InputRows> rowsByPort) {
+record StepInput(long from, long to, Map<Integer, InputRows> rowsByPort, @Nullable SliceInput slice) {
+StepInput(long from, long to, Map<Integer, InputRows> rowsByPort) {
+this(from, to, rowsByPort, null);
+}
+
     /** Returns an estimate. */
     long countRows() {
-        long rowCount = 0;
+        long rowCount = slice == null ? 0 : slice.countRows();
         for (InputRows rows : rowsByPort.values()) {
             rowCount += rows.to() <= to
                     ? rows.rowCount()

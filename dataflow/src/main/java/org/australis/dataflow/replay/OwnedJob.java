@@ -105,7 +105,7 @@ final class OwnedJob implements SessionHandler {
     boolean isNextFor(Predicate<ReplayReader> condition) {
         return assignments.stream()
                 .anyMatch(assignment -> !assignment.isConsumed()
-                        && assignment.getStart() == assignment.getReader().getCursor()
+                        && assignment.getStart() <= assignment.getReader().getCursor()
                         && condition.test(assignment.getReader()));
     }
 

@@ -40,21 +40,15 @@ public final class ReplayReader {
         cursor = from;
     }
 
-    /** Returns whether {@code from} is the start or the end of the slice of the last read, as {@link #readSlice} requires. */
-    public boolean canReadFrom(long from) {
-        ReplaySlice slice = findNextSlice();
-        return from == cursor || (slice != null && slice.to() == from);
-    }
-
     /**
-     * Returns the slice that begins at {@code from}, and releases the earlier one. The caller may cancel the future. Its result is
+ * Returns the slice that contains {@code from}, which must not precede {@link #getCursor}, and releases the earlier ones. The caller may cancel the future. Its result is
      * empty if no job can compute the slice. The lane must then read the rows itself, which also shows whether the cause is permanent.
      */
     public CompletableFuture<Optional<ReplaySlice>> readSlice(long from) {
         cursor = from;
 
         lastUseNanos = clock.monotonicNanos();
-        assignments.forEach(assignment -> assignment.releaseSlices(from));
+        
         CompletableFuture<Optional<ReplaySlice>> result = new CompletableFuture<>();
         read = result;
         completeRead();
@@ -81,7 +75,8 @@ public final class ReplayReader {
         return !isWaiting() && lastUseNanos < timeNanos;
     }
 
-    long getCursor() {
+    /** Returns the time of the last read. */
+public long getCursor() {
         return cursor;
     }
 
@@ -100,7 +95,7 @@ public final class ReplayReader {
                 to = Math.min(to, assignment.getStart());
                 break;
             }
-            from = assignment.getEnd();
+            from = Math.max(from, assignment.getEnd());
         }
         return from < to && !hasFailed ? new Span(from, to) : null;
     }
@@ -136,8 +131,9 @@ public final class ReplayReader {
     }
 
     private @Nullable ReplaySlice findNextSlice() {
+assignments.forEach(assignment -> assignment.releaseSlices(cursor));
         assignments.removeIf(Assignment::isConsumed);
-        return assignments.isEmpty() || assignments.getFirst().getStart() != cursor
+        return assignments.isEmpty() || assignments.getFirst().getStart() > cursor
                 ? null
                 : assignments.getFirst().findFirstSlice();
     }

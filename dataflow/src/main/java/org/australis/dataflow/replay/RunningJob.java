@@ -157,6 +157,10 @@ final class RunningJob {
     }
 
     private void finishStep(JobStep step) {
+if (isClosed()) {
+return;
+}
+state = State.PAUSED;
         peakBytes = Math.max(peakBytes, countAllocatedBytes() + reader.countBufferedBytes() + step.getDecodedBytes());
         isSliceDue |=
                 tasks.values().stream().mapToLong(RunningTask::getOutputBytes).sum() > getHeapBytes() / 32;

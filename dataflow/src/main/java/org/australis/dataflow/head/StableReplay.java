@@ -1,0 +1,198 @@
+package org.australis.dataflow.head;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Timeouts;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FragmentId;
+import org.australis.dataflow.replay.ReplayReader;
+import org.australis.dataflow.replay.ReplayRole;
+import org.australis.dataflow.replay.ReplayService;
+import org.australis.dataflow.replay.ReplaySlice;
+import org.australis.dataflow.replay.ReplayTask;
+import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how the stable lane of a head gets through a backlog: it reads the rows itself, takes the results of replay jobs, or stands
+ * by for a peer. The choice affects no row of the output.
+ */
+final class StableReplay implements ReplayReader.Consumer {
+    private final ReplayService service;
+    private final DeployedQuery query;
+    private final FragmentId fragment;
+    private final SUnion union;
+    private final LaneDriver driver;
+    private final ReplayRole role;
+
+    /** The port of the scan that each port of the stage reads. */
+    private final List<Integer> scanPorts;
+
+    private final long scanLookback;
+
+    /** Whether jobs run the stage too, because its warm-up is a small part of a job. */
+    private final boolean includesStage;
+
+    /** A shorter backlog is not worth the round trips of a job. */
+    private final long minBacklogDuration;
+
+    private @Nullable ReplayReader reader;
+
+    /** After a failure, the lane reads rows itself until its frontier is beyond this one and {@link #retryNanos} has passed. */
+    private long failedFrontier = Timestamps.END;
+
+    private long retryNanos = Long.MIN_VALUE;
+    private long retryDelayNanos;
+
+    /** The stage of {@code fragment} must read only scans. */
+    StableReplay(ReplayService service, Timeouts timeouts, DeployedQuery query, FragmentId fragment, SUnion union, LaneDriver driver) {
+        this.service = service;
+        this.query = query;
+        this.fragment = fragment;
+        this.union = union;
+        this.driver = driver;
+        QueryPlan.Stage stage = query.getStage(fragment.stage());
+        List<Integer> scanIndexes = getState().getProgram().listScanIndexes();
+        scanPorts = stage.inputs().stream().map(scan -> scanIndexes.indexOf(scan.index())).toList();
+        scanLookback = stage.inputs().stream().mapToLong(scan -> query.getScan(scan.index()).lookback()).max().orElse(0);
+        includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.MIN_JOB_DURATION / 5;
+        minBacklogDuration = timeouts.sessionTimeoutNanos();
+        retryDelayNanos = timeouts.retryIntervalNanos();
+        role = service.getRoles().addRole(fragment, () -> query.getReplicas(fragment.stage(), fragment.partition()), this::updateRole);
+    }
+
+    boolean isStandby() {
+        return role.isStandby();
+    }
+
+    /** See {@link ReplayRole#findCopySource}. */
+    @Nullable String findCopySource() {
+        return role.findCopySource();
+    }
+
+    void recordInstallation() {
+        role.recordInstallation(getNowNanos());
+    }
+
+    void endStandby() {
+        role.endStandby(getNowNanos());
+    }
+
+    /** Returns the start of the next step over a slice. The operators that the jobs replace need no warm-up. */
+    long findStepStart() {
+        return includesStage ? getState().getOutputFrontier() : getState().getCursor();
+    }
+
+    /**
+     * Returns the input of the stable lane's step from {@link #findStepStart} until at most {@code limit}, or null if the lane must
+     * read table rows. If no job can compute it, the step is ended and the future never completes.
+     */
+    @Nullable CompletableFuture<StepInput> tryReadSlice(long limit) {
+        long from = findStepStart();
+        if (from >= limit || !shouldUseJobs(from)) {
+            closeReader();
+            return null;
+        }
+        if (reader == null) {
+            reader = service.openReader(this, from, scanLookback);
+        }
+        CompletableFuture<Optional<ReplaySlice>> read = reader.readSlice(from);
+        CompletableFuture<StepInput> result = new CompletableFuture<>();
+        Futures.addCallbacks(read, slice -> slice.ifPresentOrElse(rows -> {
+            long to = Math.min(limit, rows.to());
+            result.complete(new StepInput(from, to, Map.of(), new SliceInput(rows, includesStage ? List.of() : scanPorts, from, to)));
+        }, this::onJobFailure), _ -> {});
+        Futures.addCallbacks(result, _ -> {}, _ -> read.cancel(false));
+        return reader == null ? null : result;
+    }
+
+    /** Returns whether the lane should wait for further commits, instead of warming up the operators that the jobs replace. */
+    boolean awaitsCommits() {
+        return reader != null && findStepStart() >= union.getStableFrontier() && hasBacklog(findStepStart(), minBacklogDuration) && !driver.isStableLaneBlocked();
+    }
+
+    void close() {
+        closeReader();
+        service.getRoles().removeRole(fragment);
+    }
+
+    @Override
+    public long findReplayLimit() {
+        return Math.min(union.getStableFrontier(), findBacklogEnd());
+    }
+
+    @Override
+    public ReplayTask createTask(long from, long to) {
+        HeadProgram program = getState().getProgram();
+        long stageStart = includesStage ? program.getStage().findWarmUpStart(from) : from;
+        List<ReplayTask.Scan> scans = new ArrayList<>();
+        for (int port : scanPorts) {
+            int index = program.getScans().get(port).index();
+            scans.add(new ReplayTask.Scan(index, union.getInputs().getStreams().scans().get(index).membershipVersion(), program.findScanStart(port, stageStart)));
+        }
+        return new ReplayTask(fragment.queryId(), scans, includesStage ? new ReplayTask.Stage(fragment.stage(), stageStart) : null, from, to);
+    }
+
+    private boolean shouldUseJobs(long from) {
+        if (reader != null) {
+            return from >= reader.getCursor() && (reader.isAssigned(from) || hasBacklog(from, minBacklogDuration));
+        }
+        return getState().getOutputFrontier() != failedFrontier
+                && getNowNanos() >= retryNanos
+                && hasBacklog(from, Math.max(minBacklogDuration, scanLookback))
+                && !union.findCoverage(from, from + 1).unbuffered().isEmpty();
+    }
+
+    private boolean hasBacklog(long from, long minDuration) {
+        long minEnd = Timestamps.add(from, minDuration);
+        return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > minEnd
+                && findBacklogEnd() > minEnd
+                && driver.findPriority(getState().getLane()).isBacklog();
+    }
+
+    /** Returns the end of the known rows, or the start of output that can be confirmed. */
+    private long findBacklogEnd() {
+        long rowsEnd = scanPorts.stream().mapToLong(port -> union.getInputs().getReaders().get(port).findClosedRowsEnd()).max().orElse(Timestamps.BEGINNING);
+        return Math.min(Math.min(rowsEnd, driver.getConfirmer().findConfirmableStart()), Math.max(union.getLiveFrontier(), union.getStableFrontier()));
+    }
+
+    private void onJobFailure() {
+        closeReader();
+        failedFrontier = getState().getOutputFrontier();
+        retryNanos = getNowNanos() + retryDelayNanos;
+        retryDelayNanos = Math.min(2 * retryDelayNanos, 10 * minBacklogDuration);
+        getState().endStep();
+    }
+
+    private void updateRole() {
+        long frontier = getState().getOutputFrontier();
+        ReplayRole.Backlog backlog = !hasBacklog(frontier, minBacklogDuration)
+                ? ReplayRole.Backlog.NONE
+                : frontier >= union.getStableFrontier() && driver.isStableLaneBlocked() ? ReplayRole.Backlog.UNCOMMITTED : ReplayRole.Backlog.COMMITTED;
+        role.applyProgress(new ReplayRole.Progress(backlog, frontier, union.getStableFrontier(), getState().getStateBytes()), getNowNanos());
+        if (role.isStandby() && reader != null && !getState().isStepStarted()) {
+            getState().endStep();
+            closeReader();
+        }
+    }
+
+    private void closeReader() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+
+    private LaneState getState() {
+        return driver.getStates().getStableState();
+    }
+
+    private long getNowNanos() {
+        return service.getRoles().getObserverNanos();
+    }
+}
