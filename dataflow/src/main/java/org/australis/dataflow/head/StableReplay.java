@@ -126,8 +126,11 @@ final class StableReplay implements ReplayReader.Consumer {
         return Math.min(union.getStableFrontier(), findBacklogEnd());
     }
 
-    @Override
-    public ReplayTask createTask(long from, long to) {
+    @Override public void onJobProgress() {
+role.recordJobProgress();
+}
+
+@Override public ReplayTask createTask(long from, long to) {
         HeadProgram program = getState().getProgram();
         long stageStart = includesStage ? program.getStage().findWarmUpStart(from) : from;
         List<ReplayTask.Scan> scans = new ArrayList<>();

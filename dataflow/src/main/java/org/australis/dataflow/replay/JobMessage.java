@@ -29,7 +29,7 @@ sealed interface JobMessage {
             case REFUSAL -> new Refusal();
             case OUTPUT -> new Output(reader.readVarInt(), ReplaySlice.read(reader), reader.readVarLong());
             case TASK_FAILURE -> new TaskFailure(reader.readVarInt(), reader.readString());
-            case HEARTBEAT -> new Heartbeat();
+            case HEARTBEAT -> new Heartbeat(reader.readBoolean());
         };
     }
 
@@ -87,11 +87,12 @@ sealed interface JobMessage {
         }
     }
 
-    /** The job is running, and does not wait for credit. */
-    record Heartbeat() implements JobMessage {
+    /** The job is running, and does not wait for credit. {@code hasAdvanced} is whether a step has ended since the last heartbeat. */
+record Heartbeat(boolean hasAdvanced) implements JobMessage {
         @Override
         public void write(WireWriter writer) {
             MessageHeader.writeType(writer, Type.HEARTBEAT);
+writer.writeBoolean(hasAdvanced);
         }
     }
 }

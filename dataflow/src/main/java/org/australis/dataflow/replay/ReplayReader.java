@@ -16,7 +16,10 @@ public final class ReplayReader {
         /** Returns the time up to which jobs may run ahead. A slice can end at an earlier result. */
         long findReplayLimit();
 
-        /** Describes the computation of the output in {@code [from, to)}. */
+        /** A job has advanced, possibly without output yet. */
+void onJobProgress();
+
+/** Describes the computation of the output in {@code [from, to)}. */
         ReplayTask createTask(long from, long to);
     }
 
@@ -111,7 +114,11 @@ public long getCursor() {
         return consumer.createTask(assignment.getStart(), assignment.getEnd());
     }
 
-    void discardAssignments() {
+    void recordJobProgress() {
+consumer.onJobProgress();
+}
+
+void discardAssignments() {
         assignments.forEach(Assignment::discardSpan);
         assignments.clear();
     }

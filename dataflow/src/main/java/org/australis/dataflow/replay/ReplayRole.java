@@ -42,8 +42,8 @@ public final class ReplayRole {
     /** The stable lane of a replica. */
     public record Progress(Backlog backlog, long frontier, long committedFrontier, long stateBytes) {}
 
-    /** What a replica tells its peers. */
-    record Report(FragmentId fragment, State state, long frontier, long stateBytes) {}
+    /** What a replica tells its peers. It has advanced if {@code frontier} or {@code jobProgressCount} has. */
+    record Report(FragmentId fragment, State state, long frontier, long jobProgressCount, long stateBytes) {}
 
     private record Peer(String node, Report report, long reportNanos) {}
 
@@ -65,6 +65,7 @@ public final class ReplayRole {
     private long minStandbyNanos;
     private long lastAdvanceNanos;
     private long lastCopyNanos;
+private long jobProgressCount;
 
     ReplayRole(FragmentId fragment, String node, Timeouts timeouts, long nowNanos) {
         this.fragment = fragment;
@@ -108,7 +109,7 @@ public final class ReplayRole {
         }
         if (source == null
                 || previous == null
-                || source.report().frontier() > previous.report().frontier()
+                || source.report().frontier() > previous.report().frontier() || source.report().jobProgressCount() != previous.report().jobProgressCount()
                 || source.report().frontier() >= progress.committedFrontier()) {
             lastAdvanceNanos = nowNanos;
         }
@@ -129,14 +130,18 @@ public final class ReplayRole {
         }
     }
 
-    /** Makes a standby replay for a while, whatever its peers report. */
+    public void recordJobProgress() {
+jobProgressCount++;
+}
+
+/** Makes a standby replay for a while, whatever its peers report. */
     public void endStandby(long nowNanos) {
         minStandbyNanos = nowNanos + minBehindNanos;
         applyProgress(progress, nowNanos);
     }
 
     Report createReport() {
-        return new Report(fragment, state, progress.frontier(), progress.stateBytes());
+        return new Report(fragment, state, progress.frontier(), jobProgressCount, progress.stateBytes());
     }
 
     void recordReport(String peerNode, Report report, long nowNanos) {
@@ -167,6 +172,8 @@ public final class ReplayRole {
 
     private boolean shouldStandByFor(Peer peer) {
         long peerFrontier = peer.report().frontier();
+// Frontiers move by whole jobs, and the fragments of a node should not decide differently.
+long maxLead = 3 * ReplayService.MIN_JOB_DURATION;
         return switch (peer.report().state()) {
             case CURRENT -> peerFrontier > progress.frontier();
             // A peer that follows the commits is blocked between them, and one replica learns of the first commit
@@ -174,8 +181,8 @@ public final class ReplayRole {
             case BLOCKED, REPLAYING ->
                 isStandby()
                         || (isPreferred(peer.node())
-                                ? Timestamps.add(peerFrontier, minBehindNanos) >= progress.frontier()
-                                : peerFrontier > Timestamps.add(progress.frontier(), minBehindNanos));
+                                ? Timestamps.add(peerFrontier, maxLead) >= progress.frontier()
+                                : peerFrontier > Timestamps.add(progress.frontier(), maxLead));
             case STANDING_BY, INSTALLING -> isStandby() && isPreferred(peer.node());
         };
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
+import org.australis.dataflow.step.WakeupTimer;
 import org.australis.dataflow.step.WorkMeter;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Service;
@@ -18,7 +19,8 @@ final class ReplayWorker {
     private final Endpoint endpoint;
     private final CommittedInput input;
     private final WorkMeter meter;
-    private final Map<Long, DeployedQuery> queries;
+    private final JobPrograms programs;
+private final WakeupTimer idleTimer;
     private final List<RunningJob> jobs = new ArrayList<>();
 
     /** {@code queries} is the host's live map. */
@@ -26,7 +28,8 @@ final class ReplayWorker {
         this.endpoint = endpoint;
         this.input = input;
         this.meter = meter;
-        this.queries = queries;
+        programs = new JobPrograms(queries);
+idleTimer = new WakeupTimer(endpoint.environment(), this::releaseIdlePrograms);
     }
 
     void start() {
@@ -36,22 +39,24 @@ final class ReplayWorker {
     private boolean canRunJob(JobMessage.Start start) {
         jobs.removeIf(RunningJob::isClosed);
         long reservedBytes = jobs.stream().mapToLong(RunningJob::estimateBytes).sum();
-        return start.tasks().stream().allMatch(this::isInCatalog)
+        return start.tasks().stream().allMatch(programs::canRunTask)
                 && (start.isRequired()
                         || jobs.isEmpty()
                         || reservedBytes + start.expectedBytes()
                                 <= endpoint.capacities().heapBytes() * 3 / 8);
     }
 
-    private boolean isInCatalog(ReplayTask task) {
-        DeployedQuery query = queries.get(task.queryId());
-        return query != null
-                && query.isRunning()
-                && task.scans().stream()
-                        .allMatch(scan -> query.getTable(scan.index()).membershipVersion() >= scan.membershipVersion());
-    }
+    private void releaseIdlePrograms() {
+ jobs.removeIf(RunningJob::isClosed);
+ if (jobs.isEmpty()) { programs.clearFactories(); } else { restartIdleTimer(); }
+}
 
-    private final class JobHandler implements SessionHandler {
+private void restartIdleTimer() {
+ idleTimer.cancel();
+ idleTimer.requestWakeup(endpoint.monotonicNanos() + 2 * endpoint.timeouts().sessionTimeoutNanos());
+}
+
+private final class JobHandler implements SessionHandler {
         private @Nullable RunningJob job;
 
         @Override
@@ -59,7 +64,8 @@ final class ReplayWorker {
             switch (JobMessage.read(message)) {
                 case JobMessage.Start start
                 when job == null && canRunJob(start) -> {
-                    job = new RunningJob(endpoint, input, meter, queries, session, start);
+                    job = new RunningJob(endpoint, input, meter, programs, session, start);
+restartIdleTimer();
                     jobs.add(job);
                 }
                 case JobMessage.Start _ -> session.send(new JobMessage.Refusal()::write);

@@ -49,16 +49,18 @@ final class RunningJob {
     private final Scheduler.Timer timer;
     private final long expectedBytes;
     private State state = State.PAUSED;
-    private boolean isSliceDue;
+    
+/** Whether no step has ended since the last call of {@link #checkProgress}. */
+private boolean isSliceDue = true;
+
     private long peakBytes;
 
-    /** {@code queries} must have the query of each task. */
+    /** {@code programs} must {@linkplain JobPrograms#canRunTask be able to run} each task. */
     RunningJob(
             Endpoint endpoint,
             CommittedInput committedInput,
             WorkMeter meter,
-            Map<Long, DeployedQuery> queries,
-            Session session,
+            JobPrograms programs, Session session,
             JobMessage.Start start) {
         this.endpoint = endpoint;
         this.meter = meter;
@@ -70,8 +72,7 @@ final class RunningJob {
                     tasks.size(),
                     new RunningTask(
                             endpoint.environment().clock(),
-                            Objects.requireNonNull(queries.get(task.queryId())),
-                            task,
+                            programs, task,
                             input));
         }
         reader = input.openReader(committedInput);
@@ -115,16 +116,16 @@ final class RunningJob {
 
     /** One expensive task must not delay the others for long. */
     private void checkProgress() {
-        isSliceDue = true;
         tasks.values()
                 .forEach(task -> task.cancelSlowStep(
                         endpoint.monotonicNanos() - 2 * endpoint.timeouts().sessionTimeoutNanos()));
         if (outbox.isEmpty()) {
-            session.send(new JobMessage.Heartbeat()::write);
-        }
-    }
+            session.send(new JobMessage.Heartbeat(!isSliceDue)::write);
+}
+isSliceDue = true;
+}
 
-    private void runStep(CommittedReader.Step rows) {
+private void runStep(CommittedReader.Step rows) {
         JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
         List<WorkMeter.Step> work =
@@ -142,16 +143,11 @@ final class RunningJob {
             int[] indexes = IntStream.iterate(
                             thread, index -> index < runningTasks.size(), index -> index + threadCount)
                     .toArray();
-            CompletableFuture<Void> turn = new CompletableFuture<>();
-            results.add(turn.thenCompose(_ -> {
-                IntStream.of(indexes).forEach(index -> meter.recordStep(work.get(index)));
-                return endpoint.scheduler().runOnWorker(true, () -> {
-                    IntStream.of(indexes)
-                            .forEach(index -> runningTasks.get(index).runStep(step));
-                    return true;
-                });
-            }));
-            endpoint.scheduler().executeInBackground(rows.to(), () -> turn.complete(null));
+            IntStream.of(indexes).forEach(index -> meter.recordStep(work.get(index)));
+results.add(endpoint.scheduler().runOnWorker(true, () -> {
+IntStream.of(indexes).forEach(index -> runningTasks.get(index).runStep(step));
+return true;
+}));
         }
         Futures.addCallbacks(Futures.collectAll(results), _ -> finishStep(step), _ -> close());
     }

@@ -45,7 +45,7 @@ final class RunningTask {
             List<Batch> output = new ArrayList<>();
             while (cursor < limit) {
                 if (pipeline == null) {
-                    pipeline = query.compile(step, identity).factory().create();
+                    pipeline = programs.getFactory(query, step, identity).create();
                 }
                 runningStep = new RunningStep(pipeline, clock.monotonicNanos());
                 long end = cursor < task.from() ? Math.min(limit, task.from()) : limit;
@@ -88,7 +88,8 @@ final class RunningTask {
     private record RunningStep(Pipeline pipeline, long startNanos) {}
 
     private final Clock clock;
-    private final DeployedQuery query;
+    private final JobPrograms programs;
+private final DeployedQuery query;
     private final MissingInput identity;
     private final ReplayTask task;
     private final List<JobInput.ScanInput> inputs;
@@ -105,9 +106,10 @@ final class RunningTask {
     private long cursor = Timestamps.BEGINNING;
     private long sliceFrom;
 
-    RunningTask(Clock clock, DeployedQuery query, ReplayTask task, JobInput input) {
+    RunningTask(Clock clock, JobPrograms programs, ReplayTask task, JobInput input) {
         this.clock = clock;
-        this.query = query;
+        this.programs = programs;
+query = programs.getQuery(task);
         this.task = task;
         identity = query.describeFragment(MissingInput.Cause.BACKLOG, 0, 0);
         inputs = task.scans().stream()

@@ -1,6 +1,8 @@
 package org.australis.dataflow.input.member;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +35,10 @@ final class FetchResponder {
     /** A reader keeps one decoded part of each partition, so parts are smaller than the steps that read the log. */
     private static final int PARTS_PER_STEP = 4;
 
-    private enum State {
+    /** A busy member takes far longer for a background task and a thread switch than for a step, so a read has several in one turn. */
+private static final int MAX_STEPS_PER_TURN = 16;
+
+private enum State {
         IDLE,
         AWAITING_CREDIT,
         READING
@@ -125,7 +130,9 @@ final class FetchResponder {
                         : new InputMessage.FetchEnd());
     }
 
-    private final class Answer {
+    private record PreparedStep(StreamSpan span, CompletableFuture<Supplier<List<PartitionView.StreamRows>>> rows) {}
+
+private final class Answer {
         private final InputRequest.Fetch request;
         private final PartitionView view;
         private final RowEncoder encoder;
@@ -135,10 +142,12 @@ final class FetchResponder {
 
         private long cursor;
         private long creditBytes;
+private long lastPartBytes;
 
         Answer(InputRequest.Fetch request, PartitionView view, boolean isRead) {
             this.isRead = isRead;
             creditBytes = request.maxBytes();
+lastPartBytes = Math.max(1, 2 * creditBytes / MAX_STEPS_PER_TURN);
             this.request = request;
             this.view = view;
             encoder = new RowEncoder(
@@ -157,8 +166,7 @@ final class FetchResponder {
             Futures.addCallbacks(
                     view.prefetchIndexes(
                             cursor,
-                            request.span().to(),
-                            environment.capacities().stepRowCount()),
+                            request.span().to(), countNextSteps() * environment.capacities().stepRowCount()),
                     _ -> {
                         if (request.isBacklog()) {
                             slots.acquireSlot(cursor, () -> runStep(slots::releaseSlot));
@@ -197,8 +205,10 @@ final class FetchResponder {
                             new InputMessage.Trimmed(readableTime, partitions.isHistoryComplete(request.partition())));
                 } else if (end <= cursor) {
                     endAnswer(new InputMessage.FetchEnd());
-                } else {
-                    long stepEnd = view.findStepEnd(
+                } else if (isRead) {
+return readSteps(end);
+} else {
+long stepEnd = view.findStepEnd(
                             cursor, end, environment.capacities().stepRowCount());
                     return readStep(new StreamSpan(request.span().streams(), cursor, stepEnd), committedEnd > cursor);
                 }
@@ -225,11 +235,35 @@ final class FetchResponder {
         private CompletableFuture<List<InputMessage.FetchedRows>> readStep(StreamSpan span, boolean isCommitted) {
             BiFunction<StreamSpan, EncodedRows, InputMessage.FetchedRows> messageFactory =
                     (part, rows) -> new InputMessage.FetchedRows(part, isCommitted, rows);
-            return view.readStreamsAsynchronously(
-                            span, isCommitted, request.selection().findReadColumns()::get)
-                    .thenCompose(rows -> offloadWork(() -> isRead
-                            ? List.of(messageFactory.apply(span, encoder.encodeRows(rows.get())))
-                            : encoder.encodeSpan(span, rows.get(), messageFactory)));
+            return prepareRows(span, isCommitted).thenCompose(rows -> offloadWork(() -> encoder.encodeSpan(span, rows.get(), messageFactory)));
+}
+
+/** A worker reads the steps one after the other, until they have used up the credit. */
+private CompletableFuture<List<InputMessage.FetchedRows>> readSteps(long end) {
+ ArrayDeque<PreparedStep> steps = new ArrayDeque<>();
+ long from = cursor;
+ do {
+  StreamSpan span = new StreamSpan(request.span().streams(), from, view.findStepEnd(from, end, environment.capacities().stepRowCount()));
+  steps.add(new PreparedStep(span, prepareRows(span, true)));
+  from = span.to();
+ } while (from < end && steps.size() < countNextSteps() && steps.getLast().rows().isDone() && view.findReadableTime(from) == from);
+ long maxBytes = creditBytes;
+ return steps.getLast().rows().thenCompose(_ -> offloadWork(() -> {
+  List<InputMessage.FetchedRows> parts = new ArrayList<>();
+  for (long byteCount = 0; !steps.isEmpty() && byteCount < maxBytes; byteCount += parts.getLast().rows().estimateBufferedBytes()) {
+   PreparedStep step = steps.remove();
+   parts.add(new InputMessage.FetchedRows(step.span(), true, encoder.encodeRows(step.rows().join().get())));
+  }
+  return parts;
+ }));
+}
+
+private int countNextSteps() {
+ return isRead ? Math.clamp(Math.ceilDiv(creditBytes, lastPartBytes), 1, MAX_STEPS_PER_TURN) : 1;
+}
+
+private CompletableFuture<Supplier<List<PartitionView.StreamRows>>> prepareRows(StreamSpan span, boolean isCommitted) {
+ return view.readStreamsAsynchronously(span, isCommitted, request.selection().findReadColumns()::get);
         }
 
         private <T> CompletableFuture<T> offloadWork(Supplier<T> work) {
@@ -241,7 +275,8 @@ final class FetchResponder {
         private void sendStep(List<InputMessage.FetchedRows> messages) {
             for (InputMessage.FetchedRows message : messages) {
                 session.send(message::write);
-                creditBytes -= message.rows().estimateBufferedBytes();
+                lastPartBytes = message.rows().estimateBufferedBytes();
+creditBytes -= lastPartBytes;
                 cursor = message.span().to();
             }
             if (cursor >= request.span().to()
