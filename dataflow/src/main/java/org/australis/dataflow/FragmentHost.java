@@ -57,7 +57,7 @@ public final class FragmentHost {
     private final InputServer inputServer;
     private final InputService input;
     private final ReplayService replay;
-private final HeadHost heads;
+    private final HeadHost heads;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final ReaderLeases readerLeases;
     private final IngestFloors ingestFloors;
@@ -88,7 +88,7 @@ private final HeadHost heads;
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
-heads = new HeadHost(endpoint, resources, input, replay);
+        heads = new HeadHost(endpoint, resources, input, replay);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 
@@ -101,7 +101,7 @@ heads = new HeadHost(endpoint, resources, input, replay);
                         _ -> new ReplicaUpload(
                                 this, scheduler, endpoint.capacities().blockBytes()));
         inputServer.start();
-replay.start();
+        replay.start();
         Futures.addCallbacks(
                 inputServer.awaitFirstSubscription(), firstScan::complete, firstScan::completeExceptionally);
         LoadMeter meter = new LoadMeter(endpoint.environment().clock());
@@ -219,7 +219,7 @@ replay.start();
         }
         queries.keySet().retainAll(queryIds);
         input.applyCatalog(snapshot);
-replay.applyCatalog();
+        replay.applyCatalog();
         consumerCheckpoints.retainQueries(queryIds);
         heads.retainQueries(queryIds);
         failures.applyCatalog(queries, assignedFragments);

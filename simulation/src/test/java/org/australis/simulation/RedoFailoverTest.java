@@ -6,6 +6,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.workload.QuerySpec;
@@ -27,7 +28,9 @@ class RedoFailoverTest {
         simulation.getNetwork().isolate("r2");
         simulation.runFor(60 * SECOND);
         List<String> replicas = simulation.getCluster().listReplicas(query.name(), -1);
-        replicas.forEach(node -> world.getProcess(node).setMaxStepNanos(SECOND / 10));
+        // Any node can run a replay job.
+        List<ClusterConfig.Node> nodes = simulation.getCluster().getConfig().nodes();
+        nodes.forEach(node -> world.getProcess(node.name()).setMaxStepNanos(SECOND / 10));
         simulation.getNetwork().heal();
         simulation.runFor(9 * SECOND);
         SubscriberHistory subscriber = simulation.getSubscriber(query, "r1");
@@ -48,7 +51,7 @@ class RedoFailoverTest {
 
         assertThat(world.tryRunUntil(() -> subscriber.getStableFrontier() > requiredFrontier, 10 * SECOND))
                 .isTrue();
-        replicas.forEach(node -> world.getProcess(node).setMaxStepNanos(0));
+        nodes.forEach(node -> world.getProcess(node.name()).setMaxStepNanos(0));
         simulation.verify();
     }
 }

@@ -151,7 +151,9 @@ final class MeteredLoop {
 
     /** Runs the steps that have just been prepared, or else a refused one, on a worker. A background step has its worker at once, and a live step may have waited. */
     void runWaitingStep(boolean isBackground, Runnable completion) {
-        Long nanos = preparedStepNanos > 0 ? Long.valueOf(takePreparedStepNanos()) : isBackground ? waitingStepNanos.pollLast() : waitingStepNanos.pollFirst();
+        Long nanos = preparedStepNanos > 0
+                ? Long.valueOf(takePreparedStepNanos())
+                : isBackground ? waitingStepNanos.pollLast() : waitingStepNanos.pollFirst();
         host.runJob(
                 (nanos == null ? 0 : nanos) + recordWork(WorkKind.WAKE_UP, 1), isBackground, beginOffload(completion));
     }

@@ -46,7 +46,7 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
     private final long restoredFrontier;
 
     private @Nullable StableReplay replay;
-private boolean isClosed;
+    private boolean isClosed;
 
     Head(
             HeadContext context,
@@ -80,16 +80,17 @@ private boolean isClosed;
     }
 
     /** Lets a stage that reads only scans leave its backlog to jobs and peers. Call it before {@link #start}. */
-Head enableReplay(ReplayService service) {
-if (query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan)) {
-FragmentId id = new FragmentId(query.getEntry().id(), fragment.stage(), fragment.partition());
-replay = new StableReplay(service, context.environment().timeouts(), query, id, union, driver);
-driver.setReplay(replay);
-}
-return this;
-}
+    Head enableReplay(ReplayService service) {
+        if (query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan)) {
+            FragmentId id = new FragmentId(query.getEntry().id(), fragment.stage(), fragment.partition());
+            replay = new StableReplay(service, context.environment().timeouts(), query, id, union, driver);
+            driver.setReplay(replay);
+        }
+        return this;
+    }
 
-@Override public void start() {
+    @Override
+    public void start() {
         context.resources().memory().addHolder(this);
         context.ticker().addListener(tickListener);
         context.ticker().requestTick();
@@ -153,22 +154,24 @@ return this;
         RestoredState state = restorer.get();
         if (state != null) {
             states.replaceStableState(HeadProgram.compileScans(query, fragment, state.getProgram()), state);
-if (replay != null) {
-replay.recordInstallation();
-}
+            if (replay != null) {
+                replay.recordInstallation();
+            }
             context.ticker().requestTick();
         }
     }
 
-    @Override public @Nullable String findCopySource() {
-return replay == null ? null : replay.findCopySource();
-}
+    @Override
+    public @Nullable String findCopySource() {
+        return replay == null ? null : replay.findCopySource();
+    }
 
-@Override public void endStandby() {
-if (replay != null) {
-replay.endStandby();
-}
-}
+    @Override
+    public void endStandby() {
+        if (replay != null) {
+            replay.endStandby();
+        }
+    }
 
     @Override
     public boolean isInputTrimmed() {
@@ -210,9 +213,9 @@ replay.endStandby();
         context.ticker().removeListener(tickListener);
         context.resources().memory().removeHolder(this);
         if (replay != null) {
-replay.close();
-}
-StableState state = driver.close();
+            replay.close();
+        }
+        StableState state = driver.close();
         union.getInputs().close();
         return state;
     }

@@ -19,11 +19,11 @@ import org.australis.transport.Endpoint;
 public final class HeadHost {
     private final HeadContext context;
     private final ChainHost chains;
-private final ReplayService replay;
+    private final ReplayService replay;
     private final Map<FragmentId, ScanErrorCounter> scanErrorsByFragment = new LinkedHashMap<>();
 
     public HeadHost(Endpoint endpoint, StepResources resources, InputProvider input, ReplayService replay) {
-this.replay = replay;
+        this.replay = replay;
         chains = new ChainHost(endpoint, resources);
         context = new HeadContext(endpoint.environment(), resources, input);
     }
@@ -36,8 +36,10 @@ this.replay = replay;
                 : new ScanErrorCounter();
         PlanFragment fragment = new PlanFragment(id.stage(), id.partition());
         return (program, state, output) -> (query.getEntry().stages().size() == 1
-                ? new Head(context.withNewTicker(), query, fragment, program, state, output, scanErrors)
-                : new ChainedRun(context.withNewTicker(), chains, query, fragment, program, state, output, scanErrors)).enableReplay(replay);
+                        ? new Head(context.withNewTicker(), query, fragment, program, state, output, scanErrors)
+                        : new ChainedRun(
+                                context.withNewTicker(), chains, query, fragment, program, state, output, scanErrors))
+                .enableReplay(replay);
     }
 
     public List<ScanErrors> listScanErrors() {

@@ -46,7 +46,7 @@ final class LaneDriver implements StepExecutor.Listener {
 
     private long newestOutputOriginNanos = OriginTimeline.NO_ORIGIN;
     private @Nullable StableReplay replay;
-private boolean isClosed;
+    private boolean isClosed;
 
     LaneDriver(
             HeadContext context,
@@ -73,15 +73,15 @@ private boolean isClosed;
         return states;
     }
 
-OutputConfirmer getConfirmer() {
-return confirmer;
-}
+    OutputConfirmer getConfirmer() {
+        return confirmer;
+    }
 
-void setReplay(StableReplay newReplay) {
-replay = newReplay;
-}
+    void setReplay(StableReplay newReplay) {
+        replay = newReplay;
+    }
 
-StepPolicy getPolicy() {
+    StepPolicy getPolicy() {
         return policy;
     }
 
@@ -139,7 +139,10 @@ StepPolicy getPolicy() {
             long resultFrontier =
                     union.getHooks().getResultFrontier(lanes.getStableLane().getFrontier());
             if (resultFrontier != Timestamps.BEGINNING) {
-                policy.monitorCatchUp(resultFrontier, isStandby() ? Timestamps.BEGINNING : union.getStableFrontier(), executor.getLiveNanos());
+                policy.monitorCatchUp(
+                        resultFrontier,
+                        isStandby() ? Timestamps.BEGINNING : union.getStableFrontier(),
+                        executor.getLiveNanos());
             }
             boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {
@@ -200,15 +203,18 @@ StepPolicy getPolicy() {
                         .recordStep(step.getProvenances(), step.getPlan().from(), step.getEnd());
             }
             SliceInput slice = step.getSlice();
-if (slice != null && chunk.boundary() == step.getEnd()) {
-// The output may close this head, so the state must be at the end of the chunk before it is published.
-states.finishSlice(slice, step.getEnd(), clock.monotonicNanos());
-}
-EncodedBucket bucket = chunk.output();
+            if (slice != null && chunk.boundary() == step.getEnd()) {
+                // The output may close this head, so the state must be at the end of the chunk before it is published.
+                states.finishSlice(slice, step.getEnd(), clock.monotonicNanos());
+            }
+            EncodedBucket bucket = chunk.output();
             if (!state.getProgram().runsStage()) {
                 union.getHooks().onScanOutput(state, bucket, chunk.errors());
             } else if (bucket != null) {
-                publishOutput(state, bucket, slice == null ? chunk.errors() : chunk.errors().add(slice.countErrors(chunk.boundary())));
+                publishOutput(
+                        state,
+                        bucket,
+                        slice == null ? chunk.errors() : chunk.errors().add(slice.countErrors(chunk.boundary())));
             }
             if (!isClosed && slice == null && chunk.boundary() == step.getEnd()) {
                 state.endStep();
@@ -298,9 +304,9 @@ EncodedBucket bucket = chunk.output();
             return;
         }
         if (replay != null && isStable(lane) && (replay.awaitsCommits() || tryBeginSliceStep(replay, state))) {
-return;
-}
-Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
+            return;
+        }
+        Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
         long limit = Math.min(
                 policy.findStepLimit(lane, plan),
                 isStable(lane) ? findStableStepLimit() : state.getLabeler().getExpiry());
@@ -318,21 +324,34 @@ Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
                         isBacklog,
                         union.getHooks().readProducerRows(limitedPlan));
         beginStep(new LaneStep(state, limitedPlan, label, read, isBacklog), read);
-}
+    }
 
-private boolean tryBeginSliceStep(StableReplay source, LaneState state) {
-long limit = union.getHooks().limitStep(state.getLane(), Math.min(union.getStableFrontier(), findStableStepLimit()));
-long from = source.findStepStart();
-StepPlan plan = new StepPlan(from, from < state.getOutputFrontier() ? Math.min(limit, state.getOutputFrontier()) : limit, StreamSets.EMPTY, false, false);
-CompletableFuture<StepInput> read = source.tryReadSlice(plan.limit());
-if (read != null) {
-beginStep(new LaneStep(state, plan, Label.STABLE, read, policy.findPriority(state.getLane()).isBacklog()), read);
-}
-return read != null;
-}
+    private boolean tryBeginSliceStep(StableReplay source, LaneState state) {
+        long limit =
+                union.getHooks().limitStep(state.getLane(), Math.min(union.getStableFrontier(), findStableStepLimit()));
+        long from = source.findStepStart();
+        StepPlan plan = new StepPlan(
+                from,
+                from < state.getOutputFrontier() ? Math.min(limit, state.getOutputFrontier()) : limit,
+                StreamSets.EMPTY,
+                false,
+                false);
+        CompletableFuture<StepInput> read = source.tryReadSlice(plan.limit());
+        if (read != null) {
+            beginStep(
+                    new LaneStep(
+                            state,
+                            plan,
+                            Label.STABLE,
+                            read,
+                            policy.findPriority(state.getLane()).isBacklog()),
+                    read);
+        }
+        return read != null;
+    }
 
-private void beginStep(LaneStep step, CompletableFuture<StepInput> read) {
-step.getState().beginStep(step);
+    private void beginStep(LaneStep step, CompletableFuture<StepInput> read) {
+        step.getState().beginStep(step);
         Futures.addCallbacks(
                 read,
                 input -> {
@@ -391,10 +410,10 @@ step.getState().beginStep(step);
     }
 
     private boolean isStandby() {
-return replay != null && replay.isStandby();
-}
+        return replay != null && replay.isStandby();
+    }
 
-private boolean isStable(Lane lane) {
+    private boolean isStable(Lane lane) {
         return lane.equals(lanes.getStableLane());
     }
 

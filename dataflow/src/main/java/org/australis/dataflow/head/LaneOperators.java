@@ -156,11 +156,11 @@ final class LaneOperators {
     }
 
     /** Like {@link #computeChunk}, if {@link #addScanRows} has had all output of the scans before {@code limit}. */
-Pipeline.@Nullable Chunk runStageChunk(long limit, boolean allowsLargeOutput) {
-return stage.runChunk(limit, false, allowsLargeOutput);
-}
+    Pipeline.@Nullable Chunk runStageChunk(long limit, boolean allowsLargeOutput) {
+        return stage.runChunk(limit, false, allowsLargeOutput);
+    }
 
-void addScanRows(int port, Batch rows) {
+    void addScanRows(int port, Batch rows) {
         HeadProgram.Scan scan = program.getScans().get(port);
         if (program.runsStage()) {
             stage.addInput(

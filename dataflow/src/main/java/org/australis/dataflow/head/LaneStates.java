@@ -96,15 +96,16 @@ final class LaneStates implements LaneSet.Listener {
     }
 
     /** Ends the stable lane's step over {@code slice}, which has reached {@code to}. */
-void finishSlice(SliceInput slice, long to, long nowNanos) {
-LaneState stable = getStableState();
-stable.endStep();
-lanes.recordStep(stable.getLane(), to, nowNanos);
-stable.setOperators(slice.createNextOperators(stable.getProgram()));
-lanes.skipStableOutput(stable.getOperators().findInputStart(), stable.getLane().getFrontier());
-}
+    void finishSlice(SliceInput slice, long to, long nowNanos) {
+        LaneState stable = getStableState();
+        stable.endStep();
+        lanes.recordStep(stable.getLane(), to, nowNanos);
+        stable.setOperators(slice.createNextOperators(stable.getProgram()));
+        lanes.skipStableOutput(
+                stable.getOperators().findInputStart(), stable.getLane().getFrontier());
+    }
 
-void discardTentativeLanes() {
+    void discardTentativeLanes() {
         lanes.getLanes().stream().skip(1).forEach(lanes::discardLane);
     }
 

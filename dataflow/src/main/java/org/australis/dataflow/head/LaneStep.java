@@ -32,7 +32,7 @@ final class LaneStep {
 
     private List<Provenance> provenances = List.of();
     private @Nullable SliceInput slice;
-private long position;
+    private long position;
     private long to;
     private int rowCount;
 
@@ -77,11 +77,12 @@ private long position;
         return provenances;
     }
 
-    @Nullable SliceInput getSlice() {
-return slice;
-}
+    @Nullable
+    SliceInput getSlice() {
+        return slice;
+    }
 
-boolean isWarmUp() {
+    boolean isWarmUp() {
         return isWarmUp;
     }
 
@@ -107,7 +108,7 @@ boolean isWarmUp() {
     /** Records the result of the read. */
     void recordInput(StepInput input) {
         to = input.to();
-slice = input.slice();
+        slice = input.slice();
         rowCount = Math.clamp(input.countRows(), 0, Integer.MAX_VALUE);
         provenances = input.listProvenances();
         getLane().setState(Lane.State.RUNNABLE);
@@ -144,7 +145,10 @@ slice = input.slice();
     private Optional<Chunk> computeChunk(LaneOperators operators, long from, boolean allowsLargeOutput) {
         long scanErrorCount = operators.measureScans(Pipeline::getErrorCount);
         long stageErrorCount = operators.measureStage(Pipeline::getErrorCount);
-        return Optional.ofNullable(slice == null ? operators.computeChunk(to, allowsLargeOutput) : slice.computeChunk(operators, allowsLargeOutput))
+        return Optional.ofNullable(
+                        slice == null
+                                ? operators.computeChunk(to, allowsLargeOutput)
+                                : slice.computeChunk(operators, allowsLargeOutput))
                 .map(chunk -> new Chunk(
                         chunk.boundary(),
                         isWarmUp

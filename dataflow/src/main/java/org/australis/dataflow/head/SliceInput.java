@@ -49,7 +49,9 @@ final class SliceInput {
 
     /** Returns the errors that the job has counted for the chunk that ends at {@code boundary}. */
     ErrorCounts countErrors(long boundary) {
-        return boundary == slice.to() ? new ErrorCounts(slice.scanErrorCount(), slice.stageErrorCount()) : new ErrorCounts(0, 0);
+        return boundary == slice.to()
+                ? new ErrorCounts(slice.scanErrorCount(), slice.stageErrorCount())
+                : new ErrorCounts(0, 0);
     }
 
     /** Returns the lane's operators after the last chunk. Those that only the job has run must warm up before they read rows again. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StableReplay implements ReplayReader.Consumer {
     private final ReplayService service;
-    private final DeployedQuery query;
+
     private final FragmentId fragment;
     private final SUnion union;
     private final LaneDriver driver;
@@ -50,20 +50,32 @@ final class StableReplay implements ReplayReader.Consumer {
     private long retryDelayNanos;
 
     /** The stage of {@code fragment} must read only scans. */
-    StableReplay(ReplayService service, Timeouts timeouts, DeployedQuery query, FragmentId fragment, SUnion union, LaneDriver driver) {
+    StableReplay(
+            ReplayService service,
+            Timeouts timeouts,
+            DeployedQuery query,
+            FragmentId fragment,
+            SUnion union,
+            LaneDriver driver) {
         this.service = service;
-        this.query = query;
+
         this.fragment = fragment;
         this.union = union;
         this.driver = driver;
         QueryPlan.Stage stage = query.getStage(fragment.stage());
         List<Integer> scanIndexes = getState().getProgram().listScanIndexes();
-        scanPorts = stage.inputs().stream().map(scan -> scanIndexes.indexOf(scan.index())).toList();
-        scanLookback = stage.inputs().stream().mapToLong(scan -> query.getScan(scan.index()).lookback()).max().orElse(0);
+        scanPorts = stage.inputs().stream()
+                .map(scan -> scanIndexes.indexOf(scan.index()))
+                .toList();
+        scanLookback = stage.inputs().stream()
+                .mapToLong(scan -> query.getScan(scan.index()).lookback())
+                .max()
+                .orElse(0);
         includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.MIN_JOB_DURATION / 5;
         minBacklogDuration = timeouts.sessionTimeoutNanos();
         retryDelayNanos = timeouts.retryIntervalNanos();
-        role = service.getRoles().addRole(fragment, () -> query.getReplicas(fragment.stage(), fragment.partition()), this::updateRole);
+        role = service.getRoles()
+                .addRole(fragment, () -> query.getReplicas(fragment.stage(), fragment.partition()), this::updateRole);
     }
 
     boolean isStandby() {
@@ -71,7 +83,8 @@ final class StableReplay implements ReplayReader.Consumer {
     }
 
     /** See {@link ReplayRole#findCopySource}. */
-    @Nullable String findCopySource() {
+    @Nullable
+    String findCopySource() {
         return role.findCopySource();
     }
 
@@ -92,7 +105,8 @@ final class StableReplay implements ReplayReader.Consumer {
      * Returns the input of the stable lane's step from {@link #findStepStart} until at most {@code limit}, or null if the lane must
      * read table rows. If no job can compute it, the step is ended and the future never completes.
      */
-    @Nullable CompletableFuture<StepInput> tryReadSlice(long limit) {
+    @Nullable
+    CompletableFuture<StepInput> tryReadSlice(long limit) {
         long from = findStepStart();
         if (from >= limit || !shouldUseJobs(from)) {
             closeReader();
@@ -103,17 +117,29 @@ final class StableReplay implements ReplayReader.Consumer {
         }
         CompletableFuture<Optional<ReplaySlice>> read = reader.readSlice(from);
         CompletableFuture<StepInput> result = new CompletableFuture<>();
-        Futures.addCallbacks(read, slice -> slice.ifPresentOrElse(rows -> {
-            long to = Math.min(limit, rows.to());
-            result.complete(new StepInput(from, to, Map.of(), new SliceInput(rows, includesStage ? List.of() : scanPorts, from, to)));
-        }, this::onJobFailure), _ -> {});
+        Futures.addCallbacks(
+                read,
+                slice -> slice.ifPresentOrElse(
+                        rows -> {
+                            long to = Math.min(limit, rows.to());
+                            result.complete(new StepInput(
+                                    from,
+                                    to,
+                                    Map.of(),
+                                    new SliceInput(rows, includesStage ? List.of() : scanPorts, from, to)));
+                        },
+                        this::onJobFailure),
+                _ -> {});
         Futures.addCallbacks(result, _ -> {}, _ -> read.cancel(false));
         return reader == null ? null : result;
     }
 
     /** Returns whether the lane should wait for further commits, instead of warming up the operators that the jobs replace. */
     boolean awaitsCommits() {
-        return reader != null && findStepStart() >= union.getStableFrontier() && hasBacklog(findStepStart(), minBacklogDuration) && !driver.isStableLaneBlocked();
+        return reader != null
+                && findStepStart() >= union.getStableFrontier()
+                && hasBacklog(findStepStart(), minBacklogDuration)
+                && !driver.isStableLaneBlocked();
     }
 
     void close() {
@@ -126,19 +152,29 @@ final class StableReplay implements ReplayReader.Consumer {
         return Math.min(union.getStableFrontier(), findBacklogEnd());
     }
 
-    @Override public void onJobProgress() {
-role.recordJobProgress();
-}
+    @Override
+    public void onJobProgress() {
+        role.recordJobProgress();
+    }
 
-@Override public ReplayTask createTask(long from, long to) {
+    @Override
+    public ReplayTask createTask(long from, long to) {
         HeadProgram program = getState().getProgram();
         long stageStart = includesStage ? program.getStage().findWarmUpStart(from) : from;
         List<ReplayTask.Scan> scans = new ArrayList<>();
         for (int port : scanPorts) {
             int index = program.getScans().get(port).index();
-            scans.add(new ReplayTask.Scan(index, union.getInputs().getStreams().scans().get(index).membershipVersion(), program.findScanStart(port, stageStart)));
+            scans.add(new ReplayTask.Scan(
+                    index,
+                    union.getInputs().getStreams().scans().get(index).membershipVersion(),
+                    program.findScanStart(port, stageStart)));
         }
-        return new ReplayTask(fragment.queryId(), scans, includesStage ? new ReplayTask.Stage(fragment.stage(), stageStart) : null, from, to);
+        return new ReplayTask(
+                fragment.queryId(),
+                scans,
+                includesStage ? new ReplayTask.Stage(fragment.stage(), stageStart) : null,
+                from,
+                to);
     }
 
     private boolean shouldUseJobs(long from) {
@@ -160,8 +196,13 @@ role.recordJobProgress();
 
     /** Returns the end of the known rows, or the start of output that can be confirmed. */
     private long findBacklogEnd() {
-        long rowsEnd = scanPorts.stream().mapToLong(port -> union.getInputs().getReaders().get(port).findClosedRowsEnd()).max().orElse(Timestamps.BEGINNING);
-        return Math.min(Math.min(rowsEnd, driver.getConfirmer().findConfirmableStart()), Math.max(union.getLiveFrontier(), union.getStableFrontier()));
+        long rowsEnd = scanPorts.stream()
+                .mapToLong(port -> union.getInputs().getReaders().get(port).findClosedRowsEnd())
+                .max()
+                .orElse(Timestamps.BEGINNING);
+        return Math.min(
+                Math.min(rowsEnd, driver.getConfirmer().findConfirmableStart()),
+                Math.max(union.getLiveFrontier(), union.getStableFrontier()));
     }
 
     private void onJobFailure() {
@@ -176,8 +217,13 @@ role.recordJobProgress();
         long frontier = getState().getOutputFrontier();
         ReplayRole.Backlog backlog = !hasBacklog(frontier, minBacklogDuration)
                 ? ReplayRole.Backlog.NONE
-                : frontier >= union.getStableFrontier() && driver.isStableLaneBlocked() ? ReplayRole.Backlog.UNCOMMITTED : ReplayRole.Backlog.COMMITTED;
-        role.applyProgress(new ReplayRole.Progress(backlog, frontier, union.getStableFrontier(), getState().getStateBytes()), getNowNanos());
+                : frontier >= union.getStableFrontier() && driver.isStableLaneBlocked()
+                        ? ReplayRole.Backlog.UNCOMMITTED
+                        : ReplayRole.Backlog.COMMITTED;
+        role.applyProgress(
+                new ReplayRole.Progress(
+                        backlog, frontier, union.getStableFrontier(), getState().getStateBytes()),
+                getNowNanos());
         if (role.isStandby() && reader != null && !getState().isStepStarted()) {
             getState().endStep();
             closeReader();

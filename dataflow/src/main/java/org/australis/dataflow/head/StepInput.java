@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param rowsByPort has no entry for a scan that begins after the step. The rows of a port may reach beyond {@code to}.
  * @param slice if it is not null, it replaces the table rows
  */
-record StepInput(long from, long to, Map<Integer, InputRows> rowsByPort, @Nullable SliceInput slice) {
-StepInput(long from, long to, Map<Integer, InputRows> rowsByPort) {
-this(from, to, rowsByPort, null);
-}
+record StepInput(
+        long from,
+        long to,
+        Map<Integer, InputRows> rowsByPort,
+        @Nullable SliceInput slice) {
+    StepInput(long from, long to, Map<Integer, InputRows> rowsByPort) {
+        this(from, to, rowsByPort, null);
+    }
 
     /** Returns an estimate. */
     long countRows() {

@@ -33,7 +33,9 @@ public final class InputService implements InputProvider {
     InputService(Endpoint endpoint, MemberDirectory directory) {
         this.endpoint = endpoint;
         this.directory = directory;
-        committedInput = new CommittedInput(endpoint, directory);
+        committedInput = new CommittedInput(
+                endpoint,
+                partition -> directory.listCandidates(partition, endpoint.name().hashCode()));
         memory = new BufferMemory(endpoint.environment());
     }
 

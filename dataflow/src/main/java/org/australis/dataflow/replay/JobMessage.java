@@ -88,11 +88,11 @@ sealed interface JobMessage {
     }
 
     /** The job is running, and does not wait for credit. {@code hasAdvanced} is whether a step has ended since the last heartbeat. */
-record Heartbeat(boolean hasAdvanced) implements JobMessage {
+    record Heartbeat(boolean hasAdvanced) implements JobMessage {
         @Override
         public void write(WireWriter writer) {
             MessageHeader.writeType(writer, Type.HEARTBEAT);
-writer.writeBoolean(hasAdvanced);
+            writer.writeBoolean(hasAdvanced);
         }
     }
 }

@@ -23,8 +23,10 @@ final class JobPrograms {
     /** Returns whether this node's catalog has the query and all streams of {@code task}. */
     boolean canRunTask(ReplayTask task) {
         DeployedQuery query = queries.get(task.queryId());
-        return query != null && query.isRunning()
-                && task.scans().stream().allMatch(scan -> query.getTable(scan.index()).membershipVersion() >= scan.membershipVersion());
+        return query != null
+                && query.isRunning()
+                && task.scans().stream()
+                        .allMatch(scan -> query.getTable(scan.index()).membershipVersion() >= scan.membershipVersion());
     }
 
     DeployedQuery getQuery(ReplayTask task) {
@@ -33,7 +35,8 @@ final class JobPrograms {
 
     /** Compiles {@code step} at its first use. Any thread may call it. */
     PipelineFactory getFactory(DeployedQuery query, QueryPlan.StageInput step, MissingInput identity) {
-        return factories.computeIfAbsent(new Key(query, step), _ -> query.compile(step, identity).factory());
+        return factories.computeIfAbsent(
+                new Key(query, step), _ -> query.compile(step, identity).factory());
     }
 
     void clearFactories() {

@@ -173,8 +173,10 @@ final class OwnedJob implements SessionHandler {
                 assignments.get(failure.taskIndex()).truncateSpan();
                 assignments.get(failure.taskIndex()).getReader().recordFailure();
             }
-            case JobMessage.Heartbeat(boolean hasAdvanced) when hasAdvanced -> assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
-case null, default -> {}
+            case JobMessage.Heartbeat(boolean hasAdvanced)
+            when hasAdvanced ->
+                assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
+            case null, default -> {}
         }
         listener.onOutput();
     }

@@ -17,9 +17,9 @@ public final class ReplayReader {
         long findReplayLimit();
 
         /** A job has advanced, possibly without output yet. */
-void onJobProgress();
+        void onJobProgress();
 
-/** Describes the computation of the output in {@code [from, to)}. */
+        /** Describes the computation of the output in {@code [from, to)}. */
         ReplayTask createTask(long from, long to);
     }
 
@@ -44,14 +44,14 @@ void onJobProgress();
     }
 
     /**
- * Returns the slice that contains {@code from}, which must not precede {@link #getCursor}, and releases the earlier ones. The caller may cancel the future. Its result is
+     * Returns the slice that contains {@code from}, which must not precede {@link #getCursor}, and releases the earlier ones. The caller may cancel the future. Its result is
      * empty if no job can compute the slice. The lane must then read the rows itself, which also shows whether the cause is permanent.
      */
     public CompletableFuture<Optional<ReplaySlice>> readSlice(long from) {
         cursor = from;
 
         lastUseNanos = clock.monotonicNanos();
-        
+
         CompletableFuture<Optional<ReplaySlice>> result = new CompletableFuture<>();
         read = result;
         completeRead();
@@ -79,7 +79,7 @@ void onJobProgress();
     }
 
     /** Returns the time of the last read. */
-public long getCursor() {
+    public long getCursor() {
         return cursor;
     }
 
@@ -115,10 +115,10 @@ public long getCursor() {
     }
 
     void recordJobProgress() {
-consumer.onJobProgress();
-}
+        consumer.onJobProgress();
+    }
 
-void discardAssignments() {
+    void discardAssignments() {
         assignments.forEach(Assignment::discardSpan);
         assignments.clear();
     }
@@ -138,7 +138,7 @@ void discardAssignments() {
     }
 
     private @Nullable ReplaySlice findNextSlice() {
-assignments.forEach(assignment -> assignment.releaseSlices(cursor));
+        assignments.forEach(assignment -> assignment.releaseSlices(cursor));
         assignments.removeIf(Assignment::isConsumed);
         return assignments.isEmpty() || assignments.getFirst().getStart() > cursor
                 ? null

@@ -65,7 +65,7 @@ public final class ReplayRole {
     private long minStandbyNanos;
     private long lastAdvanceNanos;
     private long lastCopyNanos;
-private long jobProgressCount;
+    private long jobProgressCount;
 
     ReplayRole(FragmentId fragment, String node, Timeouts timeouts, long nowNanos) {
         this.fragment = fragment;
@@ -109,7 +109,8 @@ private long jobProgressCount;
         }
         if (source == null
                 || previous == null
-                || source.report().frontier() > previous.report().frontier() || source.report().jobProgressCount() != previous.report().jobProgressCount()
+                || source.report().frontier() > previous.report().frontier()
+                || source.report().jobProgressCount() != previous.report().jobProgressCount()
                 || source.report().frontier() >= progress.committedFrontier()) {
             lastAdvanceNanos = nowNanos;
         }
@@ -131,10 +132,10 @@ private long jobProgressCount;
     }
 
     public void recordJobProgress() {
-jobProgressCount++;
-}
+        jobProgressCount++;
+    }
 
-/** Makes a standby replay for a while, whatever its peers report. */
+    /** Makes a standby replay for a while, whatever its peers report. */
     public void endStandby(long nowNanos) {
         minStandbyNanos = nowNanos + minBehindNanos;
         applyProgress(progress, nowNanos);
@@ -172,8 +173,8 @@ jobProgressCount++;
 
     private boolean shouldStandByFor(Peer peer) {
         long peerFrontier = peer.report().frontier();
-// Frontiers move by whole jobs, and the fragments of a node should not decide differently.
-long maxLead = 3 * ReplayService.MIN_JOB_DURATION;
+        // Frontiers move by whole jobs, and the fragments of a node should not decide differently.
+        long maxLead = 3 * ReplayService.MIN_JOB_DURATION;
         return switch (peer.report().state()) {
             case CURRENT -> peerFrontier > progress.frontier();
             // A peer that follows the commits is blocked between them, and one replica learns of the first commit

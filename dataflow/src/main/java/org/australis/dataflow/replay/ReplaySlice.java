@@ -21,16 +21,24 @@ public record ReplaySlice(
         long stageErrorCount,
         ChunkedBytes stageState) {
     /** Estimates the rows of all outputs in {@code [start, end)}. */
-public long estimateRowCount(long start, long end) {
- return outputs.stream().flatMap(List::stream).filter(rows -> rows.firstRowTime() < end && rows.rowsEnd() > start).mapToLong(rows -> rows.estimateRowCount(start, end)).sum();
-}
+    public long estimateRowCount(long start, long end) {
+        return outputs.stream()
+                .flatMap(List::stream)
+                .filter(rows -> rows.firstRowTime() < end && rows.rowsEnd() > start)
+                .mapToLong(rows -> rows.estimateRowCount(start, end))
+                .sum();
+    }
 
-/** Returns the rows of one output in {@code [start, end)}, as non-empty batches. */
-public List<Batch> decodeOutput(int index, long start, long end) {
- return outputs.get(index).stream().map(EncodedRows::decodeBatch).map(rows -> start <= from && end >= to ? rows : rows.slice(start, end)).filter(rows -> !rows.isEmpty()).toList();
-}
+    /** Returns the rows of one output in {@code [start, end)}, as non-empty batches. */
+    public List<Batch> decodeOutput(int index, long start, long end) {
+        return outputs.get(index).stream()
+                .map(EncodedRows::decodeBatch)
+                .map(rows -> start <= from && end >= to ? rows : rows.slice(start, end))
+                .filter(rows -> !rows.isEmpty())
+                .toList();
+    }
 
-long estimateBytes() {
+    long estimateBytes() {
         return EncodedRows.EMPTY.estimateBufferedBytes()
                 + stageState.getSize()
                 + outputs.stream()

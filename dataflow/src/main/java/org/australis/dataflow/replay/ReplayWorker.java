@@ -20,7 +20,7 @@ final class ReplayWorker {
     private final CommittedInput input;
     private final WorkMeter meter;
     private final JobPrograms programs;
-private final WakeupTimer idleTimer;
+    private final WakeupTimer idleTimer;
     private final List<RunningJob> jobs = new ArrayList<>();
 
     /** {@code queries} is the host's live map. */
@@ -29,7 +29,7 @@ private final WakeupTimer idleTimer;
         this.input = input;
         this.meter = meter;
         programs = new JobPrograms(queries);
-idleTimer = new WakeupTimer(endpoint.environment(), this::releaseIdlePrograms);
+        idleTimer = new WakeupTimer(endpoint.environment(), this::releaseIdlePrograms);
     }
 
     void start() {
@@ -47,16 +47,21 @@ idleTimer = new WakeupTimer(endpoint.environment(), this::releaseIdlePrograms);
     }
 
     private void releaseIdlePrograms() {
- jobs.removeIf(RunningJob::isClosed);
- if (jobs.isEmpty()) { programs.clearFactories(); } else { restartIdleTimer(); }
-}
+        jobs.removeIf(RunningJob::isClosed);
+        if (jobs.isEmpty()) {
+            programs.clearFactories();
+        } else {
+            restartIdleTimer();
+        }
+    }
 
-private void restartIdleTimer() {
- idleTimer.cancel();
- idleTimer.requestWakeup(endpoint.monotonicNanos() + 2 * endpoint.timeouts().sessionTimeoutNanos());
-}
+    private void restartIdleTimer() {
+        idleTimer.cancel();
+        idleTimer.requestWakeup(
+                endpoint.monotonicNanos() + 2 * endpoint.timeouts().sessionTimeoutNanos());
+    }
 
-private final class JobHandler implements SessionHandler {
+    private final class JobHandler implements SessionHandler {
         private @Nullable RunningJob job;
 
         @Override
@@ -65,7 +70,7 @@ private final class JobHandler implements SessionHandler {
                 case JobMessage.Start start
                 when job == null && canRunJob(start) -> {
                     job = new RunningJob(endpoint, input, meter, programs, session, start);
-restartIdleTimer();
+                    restartIdleTimer();
                     jobs.add(job);
                 }
                 case JobMessage.Start _ -> session.send(new JobMessage.Refusal()::write);

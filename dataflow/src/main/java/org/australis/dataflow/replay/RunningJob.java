@@ -4,12 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
-import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.dataflow.input.committed.CommittedReader;
 import org.australis.dataflow.step.WorkMeter;
@@ -49,9 +47,9 @@ final class RunningJob {
     private final Scheduler.Timer timer;
     private final long expectedBytes;
     private State state = State.PAUSED;
-    
-/** Whether no step has ended since the last call of {@link #checkProgress}. */
-private boolean isSliceDue = true;
+
+    /** Whether no step has ended since the last call of {@link #checkProgress}. */
+    private boolean isSliceDue = true;
 
     private long peakBytes;
 
@@ -60,7 +58,8 @@ private boolean isSliceDue = true;
             Endpoint endpoint,
             CommittedInput committedInput,
             WorkMeter meter,
-            JobPrograms programs, Session session,
+            JobPrograms programs,
+            Session session,
             JobMessage.Start start) {
         this.endpoint = endpoint;
         this.meter = meter;
@@ -68,12 +67,7 @@ private boolean isSliceDue = true;
         outbox = new JobOutbox(session);
         expectedBytes = start.expectedBytes();
         for (ReplayTask task : start.tasks()) {
-            tasks.put(
-                    tasks.size(),
-                    new RunningTask(
-                            endpoint.environment().clock(),
-                            programs, task,
-                            input));
+            tasks.put(tasks.size(), new RunningTask(endpoint.environment().clock(), programs, task, input));
         }
         reader = input.openReader(committedInput);
         timer = endpoint.scheduler()
@@ -121,11 +115,11 @@ private boolean isSliceDue = true;
                         endpoint.monotonicNanos() - 2 * endpoint.timeouts().sessionTimeoutNanos()));
         if (outbox.isEmpty()) {
             session.send(new JobMessage.Heartbeat(!isSliceDue)::write);
-}
-isSliceDue = true;
-}
+        }
+        isSliceDue = true;
+    }
 
-private void runStep(CommittedReader.Step rows) {
+    private void runStep(CommittedReader.Step rows) {
         JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
         List<WorkMeter.Step> work =
@@ -144,19 +138,19 @@ private void runStep(CommittedReader.Step rows) {
                             thread, index -> index < runningTasks.size(), index -> index + threadCount)
                     .toArray();
             IntStream.of(indexes).forEach(index -> meter.recordStep(work.get(index)));
-results.add(endpoint.scheduler().runOnWorker(true, () -> {
-IntStream.of(indexes).forEach(index -> runningTasks.get(index).runStep(step));
-return true;
-}));
+            results.add(endpoint.scheduler().runOnWorker(true, () -> {
+                IntStream.of(indexes).forEach(index -> runningTasks.get(index).runStep(step));
+                return true;
+            }));
         }
         Futures.addCallbacks(Futures.collectAll(results), _ -> finishStep(step), _ -> close());
     }
 
     private void finishStep(JobStep step) {
-if (isClosed()) {
-return;
-}
-state = State.PAUSED;
+        if (isClosed()) {
+            return;
+        }
+        state = State.PAUSED;
         peakBytes = Math.max(peakBytes, countAllocatedBytes() + reader.countBufferedBytes() + step.getDecodedBytes());
         isSliceDue |=
                 tasks.values().stream().mapToLong(RunningTask::getOutputBytes).sum() > getHeapBytes() / 32;

@@ -89,7 +89,7 @@ final class RunningTask {
 
     private final Clock clock;
     private final JobPrograms programs;
-private final DeployedQuery query;
+    private final DeployedQuery query;
     private final MissingInput identity;
     private final ReplayTask task;
     private final List<JobInput.ScanInput> inputs;
@@ -109,7 +109,7 @@ private final DeployedQuery query;
     RunningTask(Clock clock, JobPrograms programs, ReplayTask task, JobInput input) {
         this.clock = clock;
         this.programs = programs;
-query = programs.getQuery(task);
+        query = programs.getQuery(task);
         this.task = task;
         identity = query.describeFragment(MissingInput.Cause.BACKLOG, 0, 0);
         inputs = task.scans().stream()

@@ -38,9 +38,12 @@ public final class StoredData {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.statusFetcher = statusFetcher;
-        committedInput = new CommittedInput(endpoint, (id, seed) -> {
+        committedInput = new CommittedInput(endpoint, id -> {
             PartitionEntry partition = catalog.getSnapshot().find(PartitionEntry.KIND, id.toString());
-            return partition == null ? List.of() : ScanMembers.listByPreference(endpoint.config(), partition, seed);
+            return partition == null
+                    ? List.of()
+                    : ScanMembers.listByPreference(
+                            endpoint.config(), partition, endpoint.name().hashCode());
         });
     }
 

@@ -5,12 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Span;
-import org.australis.dataflow.input.MemberDirectory;
 import org.australis.transport.Endpoint;
 
 /** A node's access to the committed rows of all tables. Only the event loop may call it. */
@@ -19,12 +19,13 @@ public final class CommittedInput {
     public record Source(PartitionId partition, List<TableEntry.Stream> streams, Selection selection, Span span) {}
 
     private final Endpoint endpoint;
-    private final MemberDirectory directory;
+    private final Function<PartitionId, List<String>> memberLister;
     private final Map<String, Long> failureNanosByMember = new HashMap<>();
 
-    public CommittedInput(Endpoint endpoint, MemberDirectory directory) {
+    /** {@code memberLister} returns the nodes that serve a partition, in order of preference. */
+    public CommittedInput(Endpoint endpoint, Function<PartitionId, List<String>> memberLister) {
         this.endpoint = endpoint;
-        this.directory = directory;
+        this.memberLister = memberLister;
     }
 
     public CommittedReader openReader(List<Source> sources) {
@@ -50,9 +51,9 @@ public final class CommittedInput {
                 .toList());
     }
 
-    /** Returns the members of {@code partition}, those that were unreachable most recently last. Nodes differ in their first choice. */
+    /** Returns the members of {@code partition}, those that were unreachable most recently last.  */
     List<String> listMembers(PartitionId partition) {
-        return directory.listCandidates(partition, endpoint.name().hashCode()).stream()
+        return memberLister.apply(partition).stream()
                 .sorted(Comparator.comparingLong(member -> failureNanosByMember.getOrDefault(member, Long.MIN_VALUE)))
                 .toList();
     }

@@ -36,9 +36,9 @@ final class FetchResponder {
     private static final int PARTS_PER_STEP = 4;
 
     /** A busy member takes far longer for a background task and a thread switch than for a step, so a read has several in one turn. */
-private static final int MAX_STEPS_PER_TURN = 16;
+    private static final int MAX_STEPS_PER_TURN = 16;
 
-private enum State {
+    private enum State {
         IDLE,
         AWAITING_CREDIT,
         READING
@@ -132,7 +132,7 @@ private enum State {
 
     private record PreparedStep(StreamSpan span, CompletableFuture<Supplier<List<PartitionView.StreamRows>>> rows) {}
 
-private final class Answer {
+    private final class Answer {
         private final InputRequest.Fetch request;
         private final PartitionView view;
         private final RowEncoder encoder;
@@ -142,12 +142,12 @@ private final class Answer {
 
         private long cursor;
         private long creditBytes;
-private long lastPartBytes;
+        private long lastPartBytes;
 
         Answer(InputRequest.Fetch request, PartitionView view, boolean isRead) {
             this.isRead = isRead;
             creditBytes = request.maxBytes();
-lastPartBytes = Math.max(1, 2 * creditBytes / MAX_STEPS_PER_TURN);
+            lastPartBytes = Math.max(1, 2 * creditBytes / MAX_STEPS_PER_TURN);
             this.request = request;
             this.view = view;
             encoder = new RowEncoder(
@@ -166,7 +166,8 @@ lastPartBytes = Math.max(1, 2 * creditBytes / MAX_STEPS_PER_TURN);
             Futures.addCallbacks(
                     view.prefetchIndexes(
                             cursor,
-                            request.span().to(), countNextSteps() * environment.capacities().stepRowCount()),
+                            request.span().to(),
+                            countNextSteps() * environment.capacities().stepRowCount()),
                     _ -> {
                         if (request.isBacklog()) {
                             slots.acquireSlot(cursor, () -> runStep(slots::releaseSlot));
@@ -206,9 +207,9 @@ lastPartBytes = Math.max(1, 2 * creditBytes / MAX_STEPS_PER_TURN);
                 } else if (end <= cursor) {
                     endAnswer(new InputMessage.FetchEnd());
                 } else if (isRead) {
-return readSteps(end);
-} else {
-long stepEnd = view.findStepEnd(
+                    return readSteps(end);
+                } else {
+                    long stepEnd = view.findStepEnd(
                             cursor, end, environment.capacities().stepRowCount());
                     return readStep(new StreamSpan(request.span().streams(), cursor, stepEnd), committedEnd > cursor);
                 }
@@ -235,35 +236,51 @@ long stepEnd = view.findStepEnd(
         private CompletableFuture<List<InputMessage.FetchedRows>> readStep(StreamSpan span, boolean isCommitted) {
             BiFunction<StreamSpan, EncodedRows, InputMessage.FetchedRows> messageFactory =
                     (part, rows) -> new InputMessage.FetchedRows(part, isCommitted, rows);
-            return prepareRows(span, isCommitted).thenCompose(rows -> offloadWork(() -> encoder.encodeSpan(span, rows.get(), messageFactory)));
-}
+            return prepareRows(span, isCommitted)
+                    .thenCompose(rows -> offloadWork(() -> encoder.encodeSpan(span, rows.get(), messageFactory)));
+        }
 
-/** A worker reads the steps one after the other, until they have used up the credit. */
-private CompletableFuture<List<InputMessage.FetchedRows>> readSteps(long end) {
- ArrayDeque<PreparedStep> steps = new ArrayDeque<>();
- long from = cursor;
- do {
-  StreamSpan span = new StreamSpan(request.span().streams(), from, view.findStepEnd(from, end, environment.capacities().stepRowCount()));
-  steps.add(new PreparedStep(span, prepareRows(span, true)));
-  from = span.to();
- } while (from < end && steps.size() < countNextSteps() && steps.getLast().rows().isDone() && view.findReadableTime(from) == from);
- long maxBytes = creditBytes;
- return steps.getLast().rows().thenCompose(_ -> offloadWork(() -> {
-  List<InputMessage.FetchedRows> parts = new ArrayList<>();
-  for (long byteCount = 0; !steps.isEmpty() && byteCount < maxBytes; byteCount += parts.getLast().rows().estimateBufferedBytes()) {
-   PreparedStep step = steps.remove();
-   parts.add(new InputMessage.FetchedRows(step.span(), true, encoder.encodeRows(step.rows().join().get())));
-  }
-  return parts;
- }));
-}
+        /** A worker reads the steps one after the other, until they have used up the credit. */
+        private CompletableFuture<List<InputMessage.FetchedRows>> readSteps(long end) {
+            ArrayDeque<PreparedStep> steps = new ArrayDeque<>();
+            long from = cursor;
+            do {
+                StreamSpan span = new StreamSpan(
+                        request.span().streams(),
+                        from,
+                        view.findStepEnd(from, end, environment.capacities().stepRowCount()));
+                steps.add(new PreparedStep(span, prepareRows(span, true)));
+                from = span.to();
+            } while (from < end
+                    && steps.size() < countNextSteps()
+                    && steps.getLast().rows().isDone()
+                    && view.findReadableTime(from) == from);
+            long maxBytes = creditBytes;
+            return steps.getLast()
+                    .rows()
+                    .thenCompose(_ -> offloadWork(() -> {
+                        List<InputMessage.FetchedRows> parts = new ArrayList<>();
+                        for (long byteCount = 0;
+                                !steps.isEmpty() && byteCount < maxBytes;
+                                byteCount += parts.getLast().rows().estimateBufferedBytes()) {
+                            PreparedStep step = steps.remove();
+                            parts.add(new InputMessage.FetchedRows(
+                                    step.span(),
+                                    true,
+                                    encoder.encodeRows(step.rows().join().get())));
+                        }
+                        return parts;
+                    }));
+        }
 
-private int countNextSteps() {
- return isRead ? Math.clamp(Math.ceilDiv(creditBytes, lastPartBytes), 1, MAX_STEPS_PER_TURN) : 1;
-}
+        private int countNextSteps() {
+            return isRead ? Math.clamp(Math.ceilDiv(creditBytes, lastPartBytes), 1, MAX_STEPS_PER_TURN) : 1;
+        }
 
-private CompletableFuture<Supplier<List<PartitionView.StreamRows>>> prepareRows(StreamSpan span, boolean isCommitted) {
- return view.readStreamsAsynchronously(span, isCommitted, request.selection().findReadColumns()::get);
+        private CompletableFuture<Supplier<List<PartitionView.StreamRows>>> prepareRows(
+                StreamSpan span, boolean isCommitted) {
+            return view.readStreamsAsynchronously(
+                    span, isCommitted, request.selection().findReadColumns()::get);
         }
 
         private <T> CompletableFuture<T> offloadWork(Supplier<T> work) {
@@ -276,7 +293,7 @@ private CompletableFuture<Supplier<List<PartitionView.StreamRows>>> prepareRows(
             for (InputMessage.FetchedRows message : messages) {
                 session.send(message::write);
                 lastPartBytes = message.rows().estimateBufferedBytes();
-creditBytes -= lastPartBytes;
+                creditBytes -= lastPartBytes;
                 cursor = message.span().to();
             }
             if (cursor >= request.span().to()
