@@ -23,7 +23,7 @@ prefix and an older tentative suffix, or a gap.
 |---|---|
 | Fuse the stages that could mix | Not built. `transient_alert` would have two stages. |
 | Tag segments with the lane that computed them | Not built. Replicas with equal input would count as different, so each failover would recompute the outage. |
-| Tag segments with a hash of the absent input | Chosen. See [Lineages](../../docs/architecture.md#lineages). |
+| Tag segments with a hash of the absent input | Chosen. See Lineages. |
 | Revise every changed span of a chain at once | Tried. An overload then computed a span 5 times, against a budget of 3. Only spans that affect the newest result are urgent now. |
 
 ## Costs

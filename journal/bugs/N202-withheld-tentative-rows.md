@@ -5,7 +5,7 @@ Status: open
 - **Found** in the recorded costs of the fix of K10, and on real processes as part of [N230](N230-slower-storm-correction.md).
 - **Symptom.** If no reachable replica of a producer had a continuous history, a later stage emitted no tentative rows for its whole lookback,
   or until the correction. Stable rows are not affected.
-- **Cause.** A lane that reads two [lineages](../../docs/architecture.md#lineages), or the edge of a gap, withholds all rows for one lookback, because some could be true for no input.
+- **Cause.** A lane that reads two lineages, or the edge of a gap, withholds all rows for one lookback, because some could be true for no input.
   During a correction no revision can repair that, since the producer's stable prefix advances and no longer continues into its tentative output.
 - **Partial fix.** The stage asks for a `LineageReset`: the whole chain continues from empty state at one result time, so its rows are true for the input from then on.
   A tentative segment has one more byte, and consumers have one more request.

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Schedules the checkpoints of one replica, saves one at a time, and decides how much output each retains. */
 final class CheckpointWriter {
-    private static final long PERIOD_NANOS = 10 * Timestamps.SECOND;
-    private static final long EXPIRY_CHECK_PERIOD_NANOS = 2 * Timestamps.SECOND;
+    static final long PERIOD_NANOS = 10 * Timestamps.SECOND;
+    private static final long EXPIRY_CHECK_PERIOD_NANOS = PERIOD_NANOS / 5;
 
     private final Endpoint endpoint;
     private final ReplicaStore store;

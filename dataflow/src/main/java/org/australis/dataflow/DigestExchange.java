@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  * finds a mismatch. It cannot tell which output is right, so it stops, and its reports stop the others.
  */
 final class DigestExchange {
-    static final long PERIOD_NANOS = 5 * Timestamps.SECOND;
 
     private static final Logger LOG = LoggerFactory.getLogger(DigestExchange.class);
     private static final RpcMethod<Reports, Boolean> COMPARE_DIGESTS =
@@ -57,7 +56,12 @@ final class DigestExchange {
             }
         });
         reportsByNode.forEach((node, reports) -> Futures.addCallbacks(
-                endpoint.rpc().call(node, COMPARE_DIGESTS, new Reports(endpoint.name(), reports), PERIOD_NANOS),
+                endpoint.rpc()
+                        .call(
+                                node,
+                                COMPARE_DIGESTS,
+                                new Reports(endpoint.name(), reports),
+                                endpoint.timeouts().sessionTimeoutNanos()),
                 _ -> {},
                 error -> LOG.debug("Cannot compare digests with {}: {}", node, error.getMessage())));
     }

@@ -54,7 +54,12 @@ final class FailedReplicaReporter {
             Request request = new Request(new ConsumerCheckpoints.Replica(id, endpoint.name()), time);
             for (String node : listProducerNodes(query, id.stage(), snapshot)) {
                 Futures.addCallbacks(
-                        endpoint.rpc().call(node, REPORT_CHECKPOINT, request, IngestFloors.PERIOD_NANOS),
+                        endpoint.rpc()
+                                .call(
+                                        node,
+                                        REPORT_CHECKPOINT,
+                                        request,
+                                        endpoint.timeouts().sessionTimeoutNanos()),
                         _ -> {},
                         error -> LOG.debug(
                                 "Cannot report the checkpoint of {} to {}: {}", id, node, error.getMessage()));

@@ -48,8 +48,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps this node's stage replicas in line with the catalog, and serves their output. */
 public final class FragmentHost {
     private static final Logger LOG = LoggerFactory.getLogger(FragmentHost.class);
-    private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
-    private static final long RESTART_PERIOD_NANOS = Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
@@ -114,10 +112,11 @@ public final class FragmentHost {
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
         frontiers.synchronizeCatalog(catalog);
-        scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
+        DigestExchange digests = new DigestExchange(endpoint, replicas);
 
         FailedReplicaReporter failedReplicas = new FailedReplicaReporter(endpoint, consumerCheckpoints);
-        scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
+        scheduler.scheduleRepeatedly(CheckpointWriter.PERIOD_NANOS / 2, () -> {
+            digests.sendReports();
             failedReplicas.sendReports(replicas.keySet(), queries, catalog.getSnapshot());
             replicas.values().forEach(StageReplica::repeatCheckpointReport);
             ingestFloors.shareReports();
@@ -266,7 +265,7 @@ public final class FragmentHost {
 
     /** Starts one replica per turn of the event loop, since restoring one can take many milliseconds. */
     private void startReplicas() {
-        nextRestartNanos = endpoint.monotonicNanos() + RESTART_PERIOD_NANOS;
+        nextRestartNanos = endpoint.monotonicNanos() + 4 * endpoint.timeouts().retryIntervalNanos();
         startNextReplica(new ArrayDeque<>(
                 assignedFragments.stream().filter(id -> findReplica(id) == null).toList()));
     }
@@ -310,8 +309,8 @@ public final class FragmentHost {
         if (!isPolling) {
             isPolling = true;
             Scheduler scheduler = endpoint.scheduler();
-            scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
-            scheduler.scheduleRepeatedly(MemoryGuard.PERIOD_NANOS, () -> {
+            scheduler.scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::poll);
+            scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), () -> {
                 MemoryGuard.enforceNodeQuota(replicas.values(), endpoint.capacities());
                 resources.memory().enforceQuota();
             });

@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * that it reads from, so the members of a partition pass the reports on to each other.
  */
 final class IngestFloors {
-    static final long PERIOD_NANOS = 5 * Timestamps.SECOND;
 
     private static final Logger LOG = LoggerFactory.getLogger(IngestFloors.class);
     private static final RpcMethod<Reports, Boolean> SHARE_CHECKPOINTS =
@@ -84,7 +83,12 @@ final class IngestFloors {
         if (!reports.reports().isEmpty()) {
             for (String member : members) {
                 Futures.addCallbacks(
-                        endpoint.rpc().call(member, SHARE_CHECKPOINTS, reports, PERIOD_NANOS),
+                        endpoint.rpc()
+                                .call(
+                                        member,
+                                        SHARE_CHECKPOINTS,
+                                        reports,
+                                        endpoint.timeouts().sessionTimeoutNanos()),
                         _ -> {},
                         error -> LOG.debug("Cannot share checkpoints with {}: {}", member, error.getMessage()));
             }

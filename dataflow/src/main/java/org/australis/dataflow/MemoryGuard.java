@@ -5,11 +5,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Capacities;
-import org.australis.core.time.Timestamps;
 
 /** Stops the largest fragment when the state of all fragments together endangers the node. See journal/memory-quotas.md. */
 final class MemoryGuard {
-    static final long PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
 
     private MemoryGuard() {}
 

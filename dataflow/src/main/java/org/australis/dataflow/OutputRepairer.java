@@ -76,13 +76,11 @@ final class OutputRepairer {
     void poll() {
         long now = endpoint.monotonicNanos();
         if (fetch != null) {
-            if (fetch.session.isOpen()
-                    ? timeout.tryExpire()
-                    : now >= nextAttemptNanos + ReplicaDownload.CONNECT_TIMEOUT_NANOS) {
+            if (timeout.tryExpire(fetch.session)) {
                 fetch.finish();
             }
         } else if (now >= nextAttemptNanos) {
-            nextAttemptNanos = now + ReplicaRecovery.RETRY_NANOS;
+            nextAttemptNanos = now + 2 * endpoint.timeouts().retryIntervalNanos();
             startFetch();
         }
     }

@@ -2,7 +2,6 @@ package org.australis.dataflow;
 
 import java.io.UncheckedIOException;
 import java.util.List;
-import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.exchange.TransferTimeout;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * so it is appended as it arrives, and stays valid if the attempt fails.
  */
 final class ReplicaDownload implements SessionHandler {
-    static final long CONNECT_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
 
     /** How far the attempt has come. */
     enum State {
@@ -30,11 +28,9 @@ final class ReplicaDownload implements SessionHandler {
         FAILED
     }
 
-    private final Endpoint endpoint;
     private final StageReplica replica;
     private final List<Feed> outputs;
     private final ReplicaUpload.Request request;
-    private final long startNanos;
     private final Session session;
     private final TransferTimeout timeout;
     private final WireWriter checkpointBytes = WireWriter.createChunked(0);
@@ -50,19 +46,14 @@ final class ReplicaDownload implements SessionHandler {
             TransferTimeout timeout) {
         this.timeout = timeout;
         timeout.recordActivity();
-        this.endpoint = endpoint;
         this.replica = replica;
         this.request = request;
         outputs = replica.getOutput().getFeeds();
-        startNanos = endpoint.monotonicNanos();
         session = endpoint.messenger().connect(peerName, Service.REPLICA_RECOVERY, TrafficClass.BULK, this);
     }
 
     State pollState() {
-        if (state == State.RUNNING
-                && (session.isOpen()
-                        ? timeout.tryExpire()
-                        : endpoint.monotonicNanos() - startNanos > CONNECT_TIMEOUT_NANOS)) {
+        if (state == State.RUNNING && timeout.tryExpire(session)) {
             abort();
         }
         return state;

@@ -35,6 +35,7 @@ final class ReplicaOutput {
     private final boolean isFirstRun;
     private final MissingInput absence;
     private List<MissingInput> stalledOn = List.of();
+    private long stableOriginNanos = OriginTimeline.NO_ORIGIN;
 
     ReplicaOutput(
             Endpoint endpoint, FrontierCommitter committer, DeployedQuery query, ReplicaStore.Recovered recovered) {
@@ -93,6 +94,11 @@ final class ReplicaOutput {
         return feeds.stream().mapToLong(Feed::getStableFrontier).min().orElseThrow();
     }
 
+    /** Returns when the input of the newest stable output was sent, or {@link OriginTimeline#NO_ORIGIN}. */
+    long getStableOriginNanos() {
+        return stableOriginNanos;
+    }
+
     boolean isStalled() {
         return !stalledOn.isEmpty();
     }
@@ -145,6 +151,7 @@ final class ReplicaOutput {
     /** As {@link StageOutput#publishStable}. */
     void publishStable(EncodedBucket encoded, long originNanos) {
         finality.recordStableOutput(encoded.bucket().to(), originNanos);
+        stableOriginNanos = Math.max(stableOriginNanos, originNanos);
         digest.addBucket(encoded.bucket());
         for (int index = 0; index < feeds.size(); index++) {
             Segment segment = encoded.segments().get(index);

@@ -3,7 +3,6 @@ package org.australis.dataflow;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.TransferTimeout;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * cannot compute what a peer may have, because its input has been trimmed, it has failed, or its query has failed or been dropped.
  */
 final class ReplicaRecovery {
-    static final long RETRY_NANOS = 500 * Timestamps.MILLISECOND;
-    private static final long STOPPED_RETRY_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final DeployedQuery query;
@@ -58,8 +55,10 @@ final class ReplicaRecovery {
                     peersWithoutLaterState.add(downloadPeer);
                 }
                 download = null;
-                nextAttemptNanos =
-                        now + (remainingPeerCount == 0 && copiesPeriodically ? STOPPED_RETRY_NANOS : RETRY_NANOS);
+                nextAttemptNanos = now
+                        + (remainingPeerCount == 0 && copiesPeriodically
+                                ? CheckpointWriter.PERIOD_NANOS
+                                : endpoint.timeouts().retryIntervalNanos());
             }
         } else if ((remainingPeerCount > 0 || isInputTrimmed || copiesPeriodically || redoPeer != null)
                 && now >= nextAttemptNanos) {

@@ -40,6 +40,7 @@ final class StageReplica {
     private final ReplicaRecovery recovery;
     private final OutputRepairer repairer;
     private final CorrectionEstimator correction = new CorrectionEstimator();
+    private long nextFullPollNanos = Long.MIN_VALUE;
 
     StageReplica(ReplicaServices services, StageRuntime runtime, DeployedQuery query, FragmentId id) {
         endpoint = services.endpoint();
@@ -89,7 +90,20 @@ final class StageReplica {
         lifecycle.applyCatalog();
     }
 
+    /** Only the run needs every poll, and only while its stable output approaches the deadline. */
     void poll(long now) {
+        StageRun run = findRun();
+        if (now >= nextFullPollNanos) {
+            nextFullPollNanos = now + endpoint.timeouts().retryIntervalNanos();
+            pollAllParts(now);
+        } else if (output.getStableOriginNanos()
+                        < now - query.getEntry().stages().get(id.stage()).deadlineNanos() / 2
+                && run != null) {
+            pollRun(run);
+        }
+    }
+
+    private void pollAllParts(long now) {
         if (findRun() == null) {
             lifecycle.applyCatalog();
         } else {
@@ -101,8 +115,7 @@ final class StageReplica {
                     now,
                     lifecycle.getStableFrontier(),
                     output.getFeeds().getFirst().getLiveFrontier());
-            output.announceLag(run);
-            lifecycle.runGuardedTask(run::poll);
+            pollRun(run);
         }
         if (!isClosed()) {
             repairer.poll();
@@ -244,6 +257,11 @@ final class StageReplica {
                 this::isClosed,
                 time -> repairer.findLostEnd(partition, time),
                 this::onFailure);
+    }
+
+    private void pollRun(StageRun run) {
+        output.announceLag(run);
+        lifecycle.runGuardedTask(run::poll);
     }
 
     /** Copies a peer that is ahead. Output of a released version that no peer has becomes a damaged span, to be repaired. */

@@ -69,9 +69,9 @@ final class StallDetector {
         List<MissingInput> report = Objects.requireNonNullElse(receiver.findReportedStall(absenceSupplier), stallCause);
         if (!report.isEmpty()) {
             // A replica that is silent or starting may deliver before any row is late.
-            boolean isCertain = receiver.areAllReplicasResponsive()
-                    && report.stream().allMatch(input -> input.fragment().isEmpty());
-            stallCause = isOverdue || isCertain || (!hasOrigin && !stallCause.isEmpty()) ? report : List.of();
+            stallCause = isOverdue || receiver.areAllStalledOnSources() || (!hasOrigin && !stallCause.isEmpty())
+                    ? report
+                    : List.of();
         } else if (!hasOrigin
                 || !isOverdue
                 || lastBacklogNanos >= overdueNanos

@@ -97,7 +97,11 @@ final class BacklogFetcher implements SessionHandler {
                                 && now - lastActivityNanos > endpoint.timeouts().sessionTimeoutNanos()))) {
             close();
         }
-        if (source != null && request != null && hasOtherSource(upstreams, source) && timeout.tryExpire()) {
+        if (source != null
+                && session != null
+                && request != null
+                && hasOtherSource(upstreams, source)
+                && timeout.tryExpire(session)) {
             silentSource = source;
             close();
         }

@@ -1,7 +1,6 @@
 package org.australis.dataflow.exchange;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -157,21 +156,28 @@ public final class FeedReceiver {
         upstreams.forEach(upstream -> upstream.send(new FeedRequest.Checkpoint(time)));
     }
 
-    /** Returns an empty list if a replica gets input, or else what the replicas are stalled on. Returns null while one is connecting. */
+    /** Returns an empty list if a replica gets input, or else what one is stalled on. Returns null while one is connecting. */
     public @Nullable List<MissingInput> findReportedStall(Supplier<MissingInput> absenceSupplier) {
-        List<MissingInput> reports = new ArrayList<>();
+        List<MissingInput> report = List.of();
+        boolean isConnecting = false;
         for (Upstream upstream : upstreams) {
             if (upstream.isProducing()) {
                 return List.of();
             }
-            if (upstream.isResponsive()) {
-                reports.addAll(upstream.getStalledOn());
+            isConnecting |= upstream.isConnecting();
+            if (upstream.isResponsive() && (report.isEmpty() || upstream.isStalledOnSources())) {
+                report = upstream.getStalledOn();
             }
         }
-        if (upstreams.stream().anyMatch(Upstream::isConnecting)) {
+        if (isConnecting) {
             return null;
         }
-        return reports.isEmpty() ? List.of(absenceSupplier.get()) : reports;
+        return report.isEmpty() ? List.of(absenceSupplier.get()) : report;
+    }
+
+    /** Returns whether every replica answers, and reports that no source reaches it. */
+    public boolean areAllStalledOnSources() {
+        return upstreams.stream().allMatch(upstream -> upstream.isResponsive() && upstream.isStalledOnSources());
     }
 
     /** Returns whether this version of the query has produced output up to the start of the next, or that one has produced some. */

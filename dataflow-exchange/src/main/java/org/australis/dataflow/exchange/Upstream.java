@@ -97,6 +97,11 @@ final class Upstream implements SessionHandler {
         return lag;
     }
 
+    boolean isStalledOnSources() {
+        return !stalledOn.isEmpty()
+                && stalledOn.stream().allMatch(input -> input.fragment().isEmpty());
+    }
+
     List<MissingInput> getStalledOn() {
         return stalledOn;
     }

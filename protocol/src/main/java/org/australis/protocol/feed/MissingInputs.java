@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Operations on lists of {@link MissingInput}. */
 public final class MissingInputs {
@@ -23,6 +24,11 @@ public final class MissingInputs {
 
     /** Returns a sorted list with one entry per cause and region or fragment. */
     public static List<MissingInput> merge(Collection<MissingInput> entries) {
+        List<MissingInput> copy = List.copyOf(entries);
+        if (IntStream.range(1, copy.size())
+                .allMatch(index -> BY_SUBJECT.compare(copy.get(index - 1), copy.get(index)) < 0)) {
+            return copy;
+        }
         TreeMap<MissingInput, MissingInput> merged = new TreeMap<>(BY_SUBJECT);
         entries.forEach(entry -> merged.merge(entry, entry, MissingInputs::combine));
         return List.copyOf(merged.values());
