@@ -46,6 +46,12 @@ In the first storms, the six nodes with unselective families were also home memb
 third node of a region, and the regional heads take the members. In one 30 s storm each, with other changes between them, `site_cluster` had 563 late rows before
 and 4 after. Pruning and sharing in the engine lowered the estimates to 100 KiB per pane and 0.75 MiB per scan.
 
+## Few readers
+
+A node that reads all regions cost about 0.09 cores in sessions, whatever its number of heads, and one more pass over the log in a correction. Groups by regions and constrained
+columns gave 22 such nodes, and a further node for almost each regional join. Selective scans now form one group, and staged queries fill a node by the same rule as other heads.
+That leaves at most 200 sessions. The gain in CPU was not measured by itself.
+
 ## Limits
 
 - The estimates are constants from one workload, since a query is usually created before its table has rows. A group whose real state is

@@ -58,8 +58,9 @@ class SkyWatchPlacementTest {
                         cluster.getConfig().listRegions().indexOf(entry.getKey().region())))
                 .sum();
 
+        assertThat(collectSelections(cluster.getCatalog())).as("input sessions").hasSizeLessThanOrEqualTo(200);
         assertThat(wanByteCount).isBetween(20_000_000L, 54_000_000L);
-        // Twenty of them have 81 MiB of state, which leaves a 256 MiB heap no room for a tentative lane.
+        // Twenty of them have 56 MiB of state, which leaves a 256 MiB heap no room for a tentative lane.
         assertThat(cluster.getCatalog().list(QueryEntry.KIND).stream()
                         .filter(query -> query.name().startsWith("beam_health"))
                         .flatMap(query -> query.listOutputNodes().stream())

@@ -174,6 +174,10 @@ final class ChainLayout {
         }
         nodes.preferMatching(node -> node.region().equals(chain.homeRegion)
                 || chains.stream().noneMatch(other -> !other.equals(chain) && other.regions.contains(node.region())));
+        if (placement != Placement.FUSED && QueryGroups.appliesTo(plan)) {
+            nodes.preferMatching(
+                    node -> node.name().equals(groupNode) || !loads.getHeads().hasLargeGroup(node.name()));
+        }
         if (chain.keepFarFromOthers && placement != Placement.FUSED) {
             // A consumer reads every replica of its producer, so a split needs a replica of each stage on each side.
             nodes.preferFarthest(node -> getMinRoundTripNanos(node.region(), replicaRegions));
@@ -187,7 +191,7 @@ final class ChainLayout {
                         chain.nodes.subList(countEarlierFragments(), chain.nodes.size()), node.name()))
                 .preferMatching(node -> node.name().equals(groupNode))
                 .preferLowest(node ->
-                        QueryGroups.appliesTo(plan) ? 0 : loads.getHeads().rankNode(node.name(), plan))
+                        !replicasByStage.isEmpty() ? 0 : loads.getHeads().rankNode(node.name(), plan))
                 .preferLowest(node -> loads.getLoad(node.name())
                         + connections.estimateAddedLoad(node.name(), peers)
                         + addedLoadsByNode.getOrDefault(node.name(), 0.0))

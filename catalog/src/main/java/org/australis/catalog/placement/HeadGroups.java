@@ -43,10 +43,12 @@ final class HeadGroups {
     /**
      * What similar selections have in common. Their ranges probably overlap.
      *
+     * @param isSelective whether the scan needs so few rows that its sessions cost more. Its regions and ranges then do not matter.
      * @param variableLengthColumns the selected columns that can be much larger than the rest of a row
      */
     private record ScanKey(
             String table,
+            boolean isSelective,
             List<String> regions,
             List<Integer> constrainedColumns,
             List<Integer> variableLengthColumns) {}
@@ -59,6 +61,7 @@ final class HeadGroups {
     private final Map<String, List<QueryPlan>> plansByNode = new HashMap<>();
     private final Map<String, Double> stateBytesByNode = new HashMap<>();
     private final IdentityHashMap<QueryPlan, Set<ScanKey>> cachedKeys = new IdentityHashMap<>();
+    private final IdentityHashMap<QueryPlan, Double> cachedStateBytes = new IdentityHashMap<>();
 
     HeadGroups(ClusterConfig config, CatalogSnapshot snapshot) {
         this.snapshot = snapshot;
@@ -72,15 +75,15 @@ final class HeadGroups {
 
     void addHead(String node, QueryPlan plan) {
         plansByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(plan);
-        stateBytesByNode.merge(node, estimateStateBytes(plan), Double::sum);
+        stateBytesByNode.merge(node, findStateBytes(plan), Double::sum);
     }
 
     /** Returns whether {@code node} has a head with selections similar to those of {@code plan}, and the capacity for another. */
     boolean canJoinGroup(String node, QueryPlan plan) {
         List<QueryPlan> plans = plansByNode.getOrDefault(node, List.of());
         return plans.size() < MAX_HEADS_PER_NODE
-                && getStateBytes(node) + estimateStateBytes(plan) <= MAX_STATE_BYTES_PER_NODE
-                && plans.stream().anyMatch(other -> findKeys(other).equals(findKeys(plan)));
+                && getStateBytes(node) + findStateBytes(plan) <= MAX_STATE_BYTES_PER_NODE
+                && plans.stream().anyMatch(other -> hasSimilarScans(plan, other));
     }
 
     /**
@@ -92,10 +95,9 @@ final class HeadGroups {
         if (canJoinGroup(node, plan)) {
             return -1;
         }
-        boolean readsWholeTable = plan.scans().stream().anyMatch(scan -> scan.streamPredicate() == null);
         boolean isHomeMember =
                 plan.scans().stream().anyMatch(scan -> homeMembers.contains(new HomeMember(node, scan.table())));
-        double reservedBytes = readsWholeTable
+        double reservedBytes = readsWholeTable(plan)
                 ? (isHomeMember ? HOME_MEMBER_BYTES : 0)
                 : (isHomeMember ? 0 : LARGE_GROUP_RESERVE_BYTES);
         return Math.floor((getStateBytes(node) + reservedBytes) / SCAN_STATE_BYTES);
@@ -104,6 +106,30 @@ final class HeadGroups {
     /** Returns whether {@code node} is better for a new group than a home member without heads. */
     boolean canStartGroup(String node, QueryPlan plan) {
         return rankNode(node, plan) < Math.floor(HOME_MEMBER_BYTES / SCAN_STATE_BYTES);
+    }
+
+    /** Returns whether {@code node} has a group whose collections and long steps would delay other fragments. */
+    boolean hasLargeGroup(String node) {
+        return getStateBytes(node) >= HOME_MEMBER_BYTES;
+    }
+
+    /** A further table of one plan has its own sessions, so only the common tables count. */
+    private boolean hasSimilarScans(QueryPlan plan, QueryPlan other) {
+        Set<ScanKey> keys = retainKeysOfTables(plan, other);
+        return (readsWholeTable(other) || !readsWholeTable(plan))
+                && !keys.isEmpty()
+                && keys.equals(retainKeysOfTables(other, plan));
+    }
+
+    private static boolean readsWholeTable(QueryPlan plan) {
+        return plan.scans().stream().anyMatch(scan -> scan.streamPredicate() == null);
+    }
+
+    private Set<ScanKey> retainKeysOfTables(QueryPlan plan, QueryPlan reader) {
+        return findKeys(plan).stream()
+                .filter(key ->
+                        reader.scans().stream().anyMatch(scan -> scan.table().equals(key.table())))
+                .collect(Collectors.toSet());
     }
 
     private double getStateBytes(String node) {
@@ -118,22 +144,40 @@ final class HeadGroups {
     private ScanKey createKey(QueryPlan.Scan scan) {
         Selection selection = ScanSelections.deriveSelection(scan);
         Schema table = scan.findTableSchema();
+        boolean isSelective = isSelective(scan);
         return new ScanKey(
                 scan.table(),
-                scan.streamPredicate() == null
+                isSelective,
+                scan.streamPredicate() == null || isSelective
                         ? List.of()
                         : ScanStreams.resolve(scan, snapshot).regions(),
-                selection.filter().listConstrainedColumns(),
+                isSelective ? List.of() : selection.filter().listConstrainedColumns(),
                 selection.columns().stream()
                         .filter(column -> table.getType(column).physicalType() == PhysicalType.BYTES)
                         .toList());
     }
 
+    /** An aggregate or a top-N can reduce a whole table. A scan that only filters is taken to reduce it by its ranges. */
+    private static boolean isSelective(QueryPlan.Scan scan) {
+        return !(scan.root() instanceof PlanNode.WindowAggregate || scan.root() instanceof PlanNode.TopN)
+                && !ScanSelections.deriveSelection(scan)
+                        .filter()
+                        .listConstrainedColumns()
+                        .isEmpty();
+    }
+
+    private double findStateBytes(QueryPlan plan) {
+        return cachedStateBytes.computeIfAbsent(plan, HeadGroups::estimateStateBytes);
+    }
+
+    /** The sides of a self-join share their state, and a further table is usually much smaller. */
     private static double estimateStateBytes(QueryPlan plan) {
         long lookback = plan.stages().getFirst().lookback();
         return plan.scans().stream()
-                .mapToDouble(scan -> NodeLoads.estimateFraction(scan) * estimateStateBytes(scan.root(), lookback))
-                .sum();
+                .mapToDouble(scan -> NodeLoads.estimateFraction(scan)
+                        * (isSelective(scan) ? SCAN_STATE_BYTES / 3 : estimateStateBytes(scan.root(), lookback)))
+                .max()
+                .orElse(0);
     }
 
     private static double estimateStateBytes(PlanNode scanRoot, long stageLookback) {

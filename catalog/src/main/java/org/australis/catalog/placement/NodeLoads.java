@@ -56,7 +56,7 @@ final class NodeLoads {
 
     void addReplica(String node, QueryPlan plan, int stage) {
         addLoad(node, estimateFragmentLoad(plan, plan.stages().get(stage)));
-        if (!QueryGroups.appliesTo(plan)) {
+        if (stage == 0) {
             heads.addHead(node, plan);
         }
     }

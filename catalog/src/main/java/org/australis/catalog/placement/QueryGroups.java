@@ -5,19 +5,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.core.config.ClusterConfig;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.QueryPlan;
 
 /**
- * Queries of several fragments with the same bound, scan nodes and shape form a group, and run on the same nodes until one of those is full. Their
+ * Queries of several fragments with the same bound, scan nodes and shape form a group, and run on the same nodes while their heads can join each other. Their
  * segments of one tick then share a frame and a wake-up at every hop.
  */
 final class QueryGroups {
-    /** About 20 queries that read every region, in the units of {@link NodeLoads}. */
-    private static final double MAX_NODE_LOAD = 76;
-
-    /** @param isScattered whether the second stage leaves the region of the first */
+    /** @param isScattered whether every stage leaves the region of its producers */
     private record Key(long maxDelayNanos, Set<String> scanNodes, List<Integer> partitionCounts, boolean isScattered) {}
 
     private final ClusterConfig config;
@@ -38,13 +36,14 @@ final class QueryGroups {
             QueryPlan plan,
             List<List<String>> nodesByScan,
             List<List<List<String>>> replicasByStage) {
-        boolean isScattered = replicasByStage.stream()
-                        .limit(2)
-                        .map(partitions ->
-                                config.findRegion(partitions.getFirst().getFirst()))
-                        .distinct()
-                        .count()
-                > 1;
+        List<String> regions = replicasByStage.stream()
+                .map(partitions -> config.findRegion(partitions.getFirst().getFirst()))
+                .toList();
+        boolean isScattered = regions.size() > 1
+                && IntStream.range(1, regions.size())
+                        .allMatch(stage -> plan.stages().get(stage).inputs().stream()
+                                .noneMatch(input -> !input.scan()
+                                        && regions.get(input.index()).equals(regions.get(stage))));
         newestReplicasByKey.put(createKey(maxDelayNanos, plan, nodesByScan, isScattered), replicasByStage);
     }
 
@@ -55,14 +54,12 @@ final class QueryGroups {
                 options.placement() == Placement.SCATTERED && plan.stages().size() > 1;
         List<List<List<String>>> group = newestReplicasByKey.getOrDefault(
                 createKey(options.maxDelayNanos(), plan, nodesByScan, isScattered), List.of());
-        for (int stage = 0; stage < group.size(); stage++) {
-            double maxLoad = MAX_NODE_LOAD
-                    - NodeLoads.estimateFragmentLoad(plan, plan.stages().get(stage));
-            if (group.get(stage).stream().flatMap(List::stream).anyMatch(node -> loads.getLoad(node) > maxLoad)) {
-                return List.of();
-            }
-        }
-        return group;
+        boolean isFull = group.stream()
+                .limit(1)
+                .flatMap(List::stream)
+                .flatMap(List::stream)
+                .anyMatch(node -> !loads.getHeads().canJoinGroup(node, plan));
+        return isFull ? List.of() : group;
     }
 
     private static Key createKey(

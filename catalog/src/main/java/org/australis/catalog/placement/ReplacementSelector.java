@@ -40,7 +40,8 @@ final class ReplacementSelector {
                 .preferMatching(node -> query.stages().stream()
                         .flatMap(other -> other.replicasByPartition().stream())
                         .noneMatch(nodes -> nodes.contains(node)))
-                .preferLowest(node -> QueryGroups.appliesTo(query.plan()) ? 0 : heads.rankNode(node, query.plan()))
+                .preferLowest(
+                        node -> stage > 0 ? (heads.hasLargeGroup(node) ? 1 : 0) : heads.rankNode(node, query.plan()))
                 .preferLowest(loads::getLoad)
                 .getFirst();
         loads.addReplica(newNode, query.plan(), stage);

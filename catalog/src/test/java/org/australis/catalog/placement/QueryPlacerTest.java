@@ -168,15 +168,14 @@ class QueryPlacerTest {
             for (int stage = 0; stage < assignment.stages().size(); stage++) {
                 for (String node :
                         assignment.stages().get(stage).replicasByPartition().getFirst()) {
-                    (staged ? stageLoadsByNode : headCountsByNode)
-                            .merge(node, staged && stage == 0 ? 4 : 1, Integer::sum);
+                    (staged ? stageLoadsByNode : headCountsByNode).merge(node, 1, Integer::sum);
                 }
             }
         }
         // A node has the memory for 42 such heads.
         assertThat(headCountsByNode.values()).hasSize(10).containsOnly(42, 170 % 42);
-        assertThat(scanConsumers).hasSizeLessThanOrEqualTo(30);
-        assertThat(Collections.max(stageLoadsByNode.values())).isLessThanOrEqualTo(76);
+        assertThat(scanConsumers).hasSizeLessThanOrEqualTo(12);
+        assertThat(Collections.max(stageLoadsByNode.values())).isLessThanOrEqualTo(42);
     }
 
     @Test
@@ -215,10 +214,10 @@ class QueryPlacerTest {
     void queriesOfOneBoundAndShapeShareTheirNodesUntilOneIsFull(Placement placement) {
         QueryPlacer placer = ring.createPlacer();
         QueryPlan plan = createPlan(8, 1, null);
-        List<List<String>> nodesByQuery = IntStream.range(0, 20)
+        List<List<String>> nodesByQuery = IntStream.range(0, 43)
                 .mapToObj(_ -> listNodes(ring.placeQuery(placer, plan, createOptions(placement)), 1))
                 .toList();
-        assertThat(nodesByQuery.subList(0, 19)).containsOnly(nodesByQuery.getFirst());
+        assertThat(nodesByQuery.subList(0, 42)).containsOnly(nodesByQuery.getFirst());
         assertThat(nodesByQuery.getLast().getFirst())
                 .isNotEqualTo(nodesByQuery.getFirst().getFirst());
     }
