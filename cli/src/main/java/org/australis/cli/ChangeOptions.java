@@ -47,14 +47,19 @@ final class ChangeOptions {
         return changes || stateFile != null || command != null || timing.isSpecified();
     }
 
+    /** Returns the default state file for the command or URL {@code target}. */
+    static Path resolveStateFile(Path clusterDirectory, String query, String target) {
+        String identity = query.toLowerCase(Locale.ROOT) + "\n" + target;
+        return clusterDirectory
+                .resolve("alerts")
+                .resolve(UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)) + ".state");
+    }
+
     AlertOptions createAlertOptions(Path clusterDirectory, String query, long from, long until) {
         Path file = stateFile;
         if (file == null && command != null) {
             // Without a state file, a restart would run the command again for the whole record.
-            String identity = query.toLowerCase(Locale.ROOT) + "\n" + command;
-            file = clusterDirectory
-                    .resolve("alerts")
-                    .resolve(UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)) + ".state");
+            file = resolveStateFile(clusterDirectory, query, command);
         }
         return new AlertOptions(from, until, timing.findWithdrawalDelayNanos(), timing.findIdRetentionNanos(), file);
     }

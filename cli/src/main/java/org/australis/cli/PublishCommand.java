@@ -1,25 +1,37 @@
 package org.australis.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
+import org.australis.client.lifecycle.AlertOptions;
 import org.australis.connectors.kafka.KafkaOutput;
 import org.australis.connectors.kafka.KafkaPublisher;
 import org.australis.connectors.kafka.KafkaSettings;
+import org.australis.connectors.webhook.Webhook;
+import org.australis.connectors.webhook.WebhookPublisher;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Writes a query's output to a Kafka topic. */
-@Command(name = "publish", sortOptions = false, description = "Write a query's output to a Kafka topic, exactly once.")
+/** Writes a query's output to a Kafka topic or a webhook. */
+@Command(
+        name = "publish",
+        sortOptions = false,
+        description = "Write a query's output to a Kafka topic, exactly once, or post its alerts to a webhook.")
 final class PublishCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();
@@ -60,15 +72,76 @@ final class PublishCommand implements Callable<Integer> {
     @Nullable
     String stateTopic;
 
+    @Option(
+            names = "--webhook",
+            paramLabel = "URL",
+            description =
+                    "Post each change of an alert to URL, in order and with retries, instead of writing to Kafka.")
+    @Nullable
+    String webhookUrl;
+
+    @Option(
+            names = "--webhook-headers",
+            paramLabel = "FILE",
+            description = "Further headers for the webhook, one 'Name: value' per line.")
+    @Nullable
+    Path headersFile;
+
+    @Option(
+            names = "--state",
+            paramLabel = "FILE",
+            description =
+                    "The state of the webhook. A second publisher with the same file takes over when the first ends. Default: a file in the cluster directory.")
+    @Nullable
+    Path stateFile;
+
     @Mixin
     ClientOptions cluster = new ClientOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        String topic = kafka.topic;
-        if (topic == null) {
-            throw new ParameterException(spec.commandLine(), "--topic is required");
+        if (webhookUrl != null) {
+            rejectOptions(
+                    "--webhook",
+                    Stream.concat(
+                            Stream.of("--transactional-id", "--state-topic"),
+                            Objects.requireNonNull(spec.mixins().get("kafka")).options().stream()
+                                    .map(OptionSpec::longestName)));
+            publishToWebhook(webhookUrl);
+        } else if (kafka.topic != null) {
+            rejectOptions("--topic", Stream.of("--webhook-headers", "--state"));
+            publishToTopic(kafka.topic);
+        } else {
+            throw new ParameterException(spec.commandLine(), "--webhook or --topic is required");
         }
+        return 0;
+    }
+
+    private void rejectOptions(String target, Stream<String> names) {
+        names.filter(spec.commandLine().getParseResult()::hasMatchedOption)
+                .findFirst()
+                .ifPresent(name -> {
+                    throw new ParameterException(spec.commandLine(), target + " excludes " + name);
+                });
+    }
+
+    private void publishToWebhook(String url) throws IOException, InterruptedException {
+        PrintWriter errors = spec.commandLine().getErr();
+        AlertOptions options = new AlertOptions(
+                from,
+                Timestamps.END,
+                timing.findWithdrawalDelayNanos(),
+                timing.findIdRetentionNanos(),
+                stateFile != null ? stateFile : ChangeOptions.resolveStateFile(cluster.path, query, url));
+        List<String> headerLines = headersFile == null ? List.of() : Files.readAllLines(headersFile);
+        try (Webhook webhook = new Webhook(url, headerLines, errors::println);
+                AustralisClient client = cluster.connect("client")) {
+            new WebhookPublisher(client, webhook, errors::println)
+                    .publishChanges(query, options, description -> timing.reportUnboundedDelay(description, errors));
+        }
+    }
+
+    private void publishToTopic(String topic) throws IOException, InterruptedException {
         KafkaSettings settings = kafka.loadSettings();
         try (AustralisClient client = cluster.connect("client")) {
             QueryDescription description = client.describeQuery(query);
@@ -89,6 +162,5 @@ final class PublishCommand implements Callable<Integer> {
                             settings.selectValue(transactionalId, "transactional.id"), topic + ".australis." + name));
             new KafkaPublisher(client, output, spec.commandLine().getErr()::println).publishOutput();
         }
-        return 0;
     }
 }

@@ -33,7 +33,9 @@ final class AlertStore implements AutoCloseable {
         START,
         ACTION_BEGIN,
         ACTION_END,
-        DROP
+        DROP,
+        /** A snapshot that begins with the number of acknowledged changes. */
+        COUNTED_SNAPSHOT
     }
 
     private final ArrayDeque<AlertChange> pendingChanges = new ArrayDeque<>();
@@ -42,6 +44,7 @@ final class AlertStore implements AutoCloseable {
     private @Nullable QueryDescription query;
     private @Nullable AlertLifecycle lifecycle;
     private long from;
+    private long acknowledgedCount;
     private @Nullable AlertChange unfinishedAction;
 
     AlertStore(AlertOptions options) throws IOException {
@@ -124,6 +127,10 @@ final class AlertStore implements AutoCloseable {
         return List.copyOf(pendingChanges);
     }
 
+    long getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
     void acknowledgeChanges(int count) {
         Objects.checkFromToIndex(0, count, pendingChanges.size());
         if (file != null && count > 0) {
@@ -136,7 +143,8 @@ final class AlertStore implements AutoCloseable {
 
     /** Acknowledges the first pending change durably, and notes that its action may have begun. */
     void beginAction() {
-        unfinishedAction = pendingChanges.removeFirst();
+        unfinishedAction = pendingChanges.getFirst();
+        removePendingChanges(1);
         if (file != null) {
             file.appendRecord(createRecord(RecordType.ACTION_BEGIN));
         }
@@ -177,7 +185,8 @@ final class AlertStore implements AutoCloseable {
 
     private void writeSnapshot() {
         if (file != null) {
-            WireWriter writer = createRecord(RecordType.SNAPSHOT);
+            WireWriter writer = createRecord(RecordType.COUNTED_SNAPSHOT);
+            writer.writeVarLong(acknowledgedCount);
             writer.writeBytes(Json.encode(Objects.requireNonNull(query)));
             getLifecycle().writeState(writer);
             file.writeSnapshot(writer);
@@ -186,9 +195,10 @@ final class AlertStore implements AutoCloseable {
 
     private void replayRecord(WireReader reader) {
         switch (reader.readEnum(RecordType.values())) {
-            case SNAPSHOT -> {
-                query = Json.decode(reader.readBytes(), QueryDescription.class);
-                lifecycle = AlertLifecycle.readState(reader);
+            case SNAPSHOT -> readSnapshot(reader);
+            case COUNTED_SNAPSHOT -> {
+                acknowledgedCount = reader.readVarLong();
+                readSnapshot(reader);
             }
             case STABLE -> {
                 QueryEvent event = new QueryEvent.Stable(
@@ -209,6 +219,11 @@ final class AlertStore implements AutoCloseable {
         }
     }
 
+    private void readSnapshot(WireReader reader) {
+        query = Json.decode(reader.readBytes(), QueryDescription.class);
+        lifecycle = AlertLifecycle.readState(reader);
+    }
+
     private void replayTentative(long from, long to, List<QueryEvent.Version> versions) {
         if (versions.isEmpty()) {
             throw AustralisException.corrupt("a stored tentative event has no version");
@@ -217,6 +232,7 @@ final class AlertStore implements AutoCloseable {
     }
 
     private void removePendingChanges(int count) {
+        acknowledgedCount += count;
         for (int index = 0; index < count; index++) {
             pendingChanges.removeFirst();
         }

@@ -79,6 +79,11 @@ public final class AlertSubscriber implements AutoCloseable {
         store.acknowledgeChanges(count);
     }
 
+    /** Returns the number of acknowledged changes, including those of earlier subscribers with the same state file. */
+    public long getAcknowledgedCount() {
+        return store.getAcknowledgedCount();
+    }
+
     /** Acknowledges the first unacknowledged change durably. Call it before an action that must not repeat, and {@link #endAction} after it. */
     public void beginAction() {
         store.beginAction();

@@ -95,6 +95,7 @@ class AlertStoreTest {
             }
         }
         try (AlertStore store = openStore(1)) {
+            assertThat(store.getAcknowledgedCount()).isEqualTo(20_000L * eventCount);
             int oldestRetainedKey = 2 * ClosedIds.MIN_RETAINED_COUNT;
             store.applyEvent(
                     new QueryEvent.Stable(eventCount, Timestamps.END, createRows(eventCount, oldestRetainedKey, 1)), 0);
