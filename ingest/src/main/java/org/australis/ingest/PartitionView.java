@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
-import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.state.PartitionState;
@@ -35,9 +34,6 @@ public interface PartitionView {
         /** Returns whether this member holds all of the stream's rows in the span, committed or not. */
         boolean isReceived(long from, long to);
 
-        /** Returns the first time in {@code (from, limit]} at which a gap in the received spans begins or ends. */
-        long findCoverageChange(long from, long limit);
-
         /** Returns the received spans beyond the committed frontier, in time order and without the abandoned ones. */
         List<Span> listUncommittedSpans();
 
@@ -51,27 +47,6 @@ public interface PartitionView {
          * network input that this process has handled. So a busy or paused member does not report a source as absent.
          */
         boolean isSourceResponsive();
-    }
-
-    /** Receives changes. Callbacks must be cheap and must not call {@link #read}. */
-    interface Listener {
-        /**
-         * Rows or an empty span became readable for the first time.
-         *
-         * @param streamIndexes indexes into {@link #getStreams}
-         * @param originNanos when the source first sent them, on the local monotonic clock, or {@link #NO_ORIGIN}. A
-         *     segment that closes a stream is reported as its rows' span with an origin, and the rest without.
-         */
-        void onReceive(int[] streamIndexes, long from, long to, long originNanos);
-
-        /** Committed frontiers have advanced. */
-        void onCommit();
-
-        /**
-         * The list of streams or the fences have changed, readable uncommitted rows were discarded, or this node no longer
-         * holds the partition. The listener has been removed, and its owner must start again.
-         */
-        void onReset();
     }
 
     /**
@@ -128,11 +103,8 @@ public interface PartitionView {
     /** Returns the streams whose creation is committed, in log order. */
     List<? extends StreamView> getStreams();
 
-    /**
-     * Returns the time up to which output may be stable for a consumer that knows the table at {@code membershipVersion}:
-     * the smallest time of the committed fences of later versions, or {@code Timestamps.END}.
-     */
-    long getFenceTime(long membershipVersion);
+    /** Returns an index up to which the streams from {@code streamIndex} on differ only in their definitions. */
+    int findEqualStreamsEnd(int streamIndex);
 
     /** Returns the time from which this member has all rows. Earlier ones may be trimmed, lost, or not yet copied to it. */
     long getRetainedFrom();
@@ -146,37 +118,9 @@ public interface PartitionView {
      */
     long findStepEnd(long from, long limit, int maxRowCount);
 
-    /**
-     * Returns each readable row of all streams in {@code [from, to)} once, in any order. Recent rows come from memory,
-     * and older ones through a bounded cache of decoded batches.
-     */
-    default Batch read(long from, long to) {
-        return read(from, to, new BitSet());
-    }
-
-    /** Like {@link #read(long, long)}, without the rows of {@code excludedStreams}, which are indexes into {@link #getStreams}. */
-    Batch read(long from, long to, BitSet excludedStreams);
-
-    /**
-     * Reads the committed rows of all but {@code excludedStreams} in {@code [from, to)}, without the caches of live input and without
-     * waiting for the disk. The supplier decodes them, and may be called on another thread.
-     */
-    CompletableFuture<Supplier<Batch>> readBacklog(long from, long to, BitSet excludedStreams);
-
-    /** Completes when {@link #findStepEnd} and {@link #readBacklog} find the first rows of a span without waiting for the disk. */
+    /** Completes when {@link #findStepEnd} and {@link #readStreamsAsynchronously} find the first rows of a span without waiting for the disk. */
     CompletableFuture<Void> prefetchIndexes(long from, long to, int rowCount);
 
     /** Keeps rows at or after {@code time} from being trimmed, whatever the retention. The initial value keeps all. */
     void setConsumerFloor(long time);
-
-    /** Pauses the admission of sources' backlog while the scans of live input are late. */
-    void setBacklogPostponed(boolean isPostponed);
-
-    /** Adds a listener, and replays to it the {@code onReceive} calls with an origin in the last 5 s. */
-    void addListener(Listener listener);
-
-    void removeListener(Listener listener);
-
-    /** Returns the distinct pairs of committed and live frontier among some streams. The argument must not change. */
-    List<? extends InputProgress> listFrontiers(BitSet streamIndexes);
 }

@@ -5,7 +5,6 @@ import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.ingest.IngestCluster.HOME;
 
-import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.australis.core.batch.Batch;
@@ -136,7 +135,7 @@ class BacklogTransferTest {
         PartitionView view = cluster.findView(cluster.getMember(2).getName());
         long digest = 0;
         for (long from = 0; from < segmentCount * TestSite.TICK; from += SECOND) {
-            digest += RowHash.computeDigest(view.readBacklog(from, from + SECOND, new BitSet())
+            digest += RowHash.computeDigest(ViewReads.readCommittedRows(view, from, from + SECOND)
                     .resultNow()
                     .get());
         }

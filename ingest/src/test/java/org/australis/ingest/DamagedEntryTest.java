@@ -167,7 +167,7 @@ class DamagedEntryTest {
         restartAndForceRecovery();
 
         for (SimulatedProcess member : members) {
-            assertThat(TestSite.formatRows(cluster.findView(member.getName()).read(retainedFrom, END)))
+            assertThat(TestSite.formatRows(ViewReads.readRows(cluster.findView(member.getName()), retainedFrom, END)))
                     .isEqualTo(TestSite.formatRows(
                             site.generateRows(0, site.getBoundary()).slice(retainedFrom, END)));
         }
@@ -207,7 +207,7 @@ class DamagedEntryTest {
         PartitionView view = cluster.findView(members.getFirst().getName());
         assertThat(view.getRetainedFrom()).isGreaterThan(BEGINNING).isLessThanOrEqualTo(from);
         assertThat(view.findReadableTime(from)).isEqualTo(from);
-        assertThat(TestSite.formatRows(view.read(from, END)))
+        assertThat(TestSite.formatRows(ViewReads.readRows(view, from, END)))
                 .isNotEmpty()
                 .isEqualTo(TestSite.formatRows(
                         site.generateRows(0, site.getBoundary()).slice(from, END)));

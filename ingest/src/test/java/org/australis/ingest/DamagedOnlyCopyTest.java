@@ -29,7 +29,7 @@ class DamagedOnlyCopyTest {
         PartitionView view = cluster.findView(member.getName());
         long gapEnd = view.getRetainedFrom();
         assertThat(gapEnd).isStrictlyBetween(BEGINNING, site.getBoundary());
-        assertThat(TestSite.formatRows(view.read(gapEnd, END)))
+        assertThat(TestSite.formatRows(ViewReads.readRows(view, gapEnd, END)))
                 .isEqualTo(TestSite.formatRows(
                         site.generateRows(0, site.getBoundary()).slice(gapEnd, END)));
         assertThat(member.getDisk().listFiles()).contains(path + ".damaged");

@@ -7,7 +7,7 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 
 /** Listens to one member's view, and measures how long after its end each live span becomes readable. */
-final class FreshnessProbe implements PartitionView.Listener {
+final class FreshnessProbe implements PartitionView.Observer {
     static final long FRESHNESS_BOUND = 300 * Timestamps.MILLISECOND;
 
     private final IngestCluster cluster;
@@ -22,7 +22,7 @@ final class FreshnessProbe implements PartitionView.Listener {
         this.cluster = cluster;
         this.node = node;
         startTime = cluster.world.getTime();
-        cluster.findView(node).addListener(this);
+        cluster.findView(node).addObserver(this);
     }
 
     /** Returns a probe on each member except {@code excludedMember}. */
@@ -43,9 +43,11 @@ final class FreshnessProbe implements PartitionView.Listener {
     }
 
     @Override
-    public void onReceive(int[] streamIndexes, long from, long to, long originNanos) {
-        if (originNanos != PartitionView.NO_ORIGIN && to > startTime) {
-            long age = cluster.world.getProcess(node).getEnvironment().clock().monotonicNanos() - originNanos;
+    public void onArrival(PartitionView.LiveArrival arrival) {
+        long from = arrival.span().from();
+        long to = arrival.span().to();
+        if (to > startTime) {
+            long age = cluster.world.getProcess(node).getEnvironment().clock().monotonicNanos() - arrival.originNanos();
             liveSpans.add(from, to);
             maxDelay = Math.max(maxDelay, age);
             // A site sends a segment within one tick of its end.
@@ -57,7 +59,7 @@ final class FreshnessProbe implements PartitionView.Listener {
     public void onCommit() {}
 
     @Override
-    public void onReset() {
+    public void onDiscard() {
         resetCount++;
     }
 }

@@ -48,7 +48,7 @@ class InconsistentBackupTest {
         for (SimulatedProcess member : members) {
             PartitionView view = cluster.findView(member.getName());
             assertThat(view.getRetainedFrom()).isEqualTo(BEGINNING);
-            assertThat(TestSite.formatRows(view.read(0, backupBoundary)))
+            assertThat(TestSite.formatRows(ViewReads.readRows(view, 0, backupBoundary)))
                     .isNotEmpty()
                     .isEqualTo(TestSite.formatRows(site.generateRows(0, backupBoundary)));
         }

@@ -138,7 +138,8 @@ class IngestDurabilityTest {
 
         cluster.awaitConvergence(END);
         for (String member : cluster.getEntry().members()) {
-            assertThat(TestSite.formatRows(cluster.findView(member).read(BEGINNING, acknowledgedBoundary)))
+            assertThat(TestSite.formatRows(
+                            ViewReads.readRows(cluster.findView(member), BEGINNING, acknowledgedBoundary)))
                     .isEqualTo(TestSite.formatRows(site.generateRows(0, acknowledgedBoundary)));
         }
     }
@@ -252,10 +253,11 @@ class IngestDurabilityTest {
         PartitionView view = cluster.findView("r01-n03");
         long retainedFrom = view.getRetainedFrom();
         assertThat(retainedFrom).isBetween(100 * SECOND, 197 * SECOND);
-        assertThat(TestSite.formatRows(view.read(retainedFrom, 203 * SECOND)))
+        assertThat(TestSite.formatRows(ViewReads.readRows(view, retainedFrom, 203 * SECOND)))
                 .isEqualTo(
                         TestSite.formatRows(site.generateRows(0, 203 * SECOND).slice(retainedFrom, END)));
-        assertThatThrownBy(() -> view.read(retainedFrom - 1, END)).isInstanceOf(AustralisException.class);
+        assertThatThrownBy(() -> ViewReads.readRows(view, retainedFrom - 1, END))
+                .isInstanceOf(AustralisException.class);
         assertThat(cluster.getEntry().predecessors()).isNotEmpty();
         site.finishAndVerify();
     }
@@ -282,7 +284,7 @@ class IngestDurabilityTest {
         retaining.world.runFor(5 * SECOND);
         site.finish();
         retaining.awaitConvergence(site.getBoundary());
-        assertThat(TestSite.formatRows(retaining.findView("r01-n03").read(65 * SECOND, END)))
+        assertThat(TestSite.formatRows(ViewReads.readRows(retaining.findView("r01-n03"), 65 * SECOND, END)))
                 .isEqualTo(TestSite.formatRows(site.generateRows(65 * SECOND, site.getBoundary())));
     }
 
@@ -316,7 +318,7 @@ class IngestDurabilityTest {
         file.truncate(0);
         file.append(content, 0, content.length);
 
-        assertThatThrownBy(() -> cluster.findView(backup.getName()).read(BEGINNING, END))
+        assertThatThrownBy(() -> ViewReads.readRows(cluster.findView(backup.getName()), BEGINNING, END))
                 .hasMessageContaining("corrupt record");
         world.runFor(3 * SECOND);
 
@@ -334,7 +336,7 @@ class IngestDurabilityTest {
     private void verifyRows(Batch expected, long boundary) {
         cluster.awaitConvergence(boundary);
         for (String member : cluster.getEntry().members()) {
-            assertThat(TestSite.formatRows(cluster.findView(member).read(BEGINNING, END)))
+            assertThat(TestSite.formatRows(ViewReads.readRows(cluster.findView(member), BEGINNING, END)))
                     .isEqualTo(TestSite.formatRows(expected));
         }
     }

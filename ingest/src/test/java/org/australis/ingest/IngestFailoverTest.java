@@ -210,7 +210,7 @@ class IngestFailoverTest {
         assertThat(cluster.listPrimaries()).isEmpty();
         probes.forEach(probe -> probe.verify(FRESHNESS_BOUND));
         assertThat(TestSite.formatRows(
-                        cluster.findView(cluster.getMember(1).getName()).read(from, from + 50 * SECOND)))
+                        ViewReads.readRows(cluster.findView(cluster.getMember(1).getName()), from, from + 50 * SECOND)))
                 .isEqualTo(TestSite.formatRows(site.generateRows(from, from + 50 * SECOND)));
         cluster.network.heal();
         site.finishAndVerify();

@@ -82,7 +82,8 @@ class IngestRandomFaultTest {
             expected.add(rows);
         }
         for (String member : cluster.getEntry().members()) {
-            assertThat(TestSite.formatRows(cluster.findView(member).read(Timestamps.BEGINNING, boundary)))
+            assertThat(TestSite.formatRows(
+                            ViewReads.readRows(cluster.findView(member), Timestamps.BEGINNING, boundary)))
                     .isEqualTo(TestSite.formatRows(Batch.concatenate(expected)));
         }
     }
@@ -97,7 +98,7 @@ class IngestRandomFaultTest {
                         checkedTicks.getOrDefault(view, 0L),
                         Math.ceilDiv(Math.max(0, view.getRetainedFrom()), TestSite.TICK));
                 for (; tick < frontier / TestSite.TICK; tick++) {
-                    recordDigest(tick, view.read(tick * TestSite.TICK, (tick + 1) * TestSite.TICK));
+                    recordDigest(tick, ViewReads.readRows(view, tick * TestSite.TICK, (tick + 1) * TestSite.TICK));
                 }
                 checkedTicks.put(view, tick);
             }

@@ -64,7 +64,8 @@ class LiveCopyTest {
         cluster.world.runFor(SECOND);
 
         assertThat(outcome).isCompletedExceptionally();
-        assertThat(cluster.findView(backup).read(boundary, boundary + SECOND).rowCount())
+        assertThat(ViewReads.readRows(cluster.findView(backup), boundary, boundary + SECOND)
+                        .rowCount())
                 .isZero();
     }
 

@@ -193,7 +193,9 @@ class SegmentAdmissionTest {
         futures.forEach(cluster::await);
 
         cluster.awaitConvergence(990_000);
-        assertThat(cluster.findView("r02-n01").read(BEGINNING, END).rowCount()).isEqualTo(990_000);
+        assertThat(ViewReads.readRows(cluster.findView("r02-n01"), BEGINNING, END)
+                        .rowCount())
+                .isEqualTo(990_000);
         assertThat(sender.getUnacknowledgedBytes()).isZero();
         assertThat(source.getDisk().listFiles()).isEmpty();
     }
@@ -224,7 +226,7 @@ class SegmentAdmissionTest {
         cluster.world.runFor(SECOND);
         for (String member : cluster.getEntry().members()) {
             assertThat(cluster.getCommittedFrontier(member)).isEqualTo(frontier);
-            assertThat(formatRows(cluster.findView(member).read(BEGINNING, END)))
+            assertThat(formatRows(ViewReads.readRows(cluster.findView(member), BEGINNING, END)))
                     .isEqualTo(formatRows(expected));
         }
     }

@@ -121,7 +121,7 @@ class SourceCrashTest {
                 .filteredOn(path -> !path.endsWith(".damaged") && !path.contains("/synced-"))
                 .hasSize(1);
         assertThat(TestSite.formatRows(
-                        cluster.findView(cluster.getMember(2).getName()).read(BEGINNING, END)))
+                        ViewReads.readRows(cluster.findView(cluster.getMember(2).getName()), BEGINNING, END)))
                 .isEqualTo(TestSite.formatRows(rowGenerator.generateRows(0, sentBoundary)));
     }
 }

@@ -73,7 +73,7 @@ class StreamAdministrationTest {
 
         assertThat(created.start()).isGreaterThanOrEqualTo(frontier);
         assertThat(cluster.getTable().membershipVersion()).isEqualTo(1);
-        assertThat(cluster.findView("r01-n01").getFenceTime(0)).isBetween(frontier, created.start());
+        assertThat(ViewReads.findFenceTime(cluster.findView("r01-n01"), 0)).isBetween(frontier, created.start());
         assertThat(cluster.getTable().streams()).contains(created);
         assertThat(cluster.findView("r01-n01").getStreams().getLast().getDefinition())
                 .isEqualTo(created);
@@ -87,7 +87,7 @@ class StreamAdministrationTest {
 
         assertThat(create(describeSite(1, "r03", null, false))).allMatch(stream -> stream.start() >= frontier);
 
-        assertThat(cluster.findView("r01-n01").getFenceTime(0)).isEqualTo(END);
+        assertThat(ViewReads.findFenceTime(cluster.findView("r01-n01"), 0)).isEqualTo(END);
     }
 
     @Test
@@ -101,12 +101,12 @@ class StreamAdministrationTest {
 
         assertThat(cluster.getTable().membershipVersion()).isEqualTo(1);
         for (String member : cluster.getEntry().members()) {
-            assertThat(cluster.findView(member).getFenceTime(0)).isBetween(frontier, start);
-            assertThat(cluster.findView(member).getFenceTime(1)).isEqualTo(END);
+            assertThat(ViewReads.findFenceTime(cluster.findView(member), 0)).isBetween(frontier, start);
+            assertThat(ViewReads.findFenceTime(cluster.findView(member), 1)).isEqualTo(END);
         }
         assertThat(create(describeSite(2, HOME, null, false))).allMatch(stream -> stream.membershipVersion() == 2);
-        assertThat(cluster.findView("r01-n01").getFenceTime(0))
-                .isLessThan(cluster.findView("r01-n01").getFenceTime(1));
+        assertThat(ViewReads.findFenceTime(cluster.findView("r01-n01"), 0))
+                .isLessThan(ViewReads.findFenceTime(cluster.findView("r01-n01"), 1));
     }
 
     @Test
@@ -140,13 +140,13 @@ class StreamAdministrationTest {
         cluster.network.isolate("r03");
         assertThatThrownBy(() -> create(describeSite(2, "r02", null, false)))
                 .hasMessageContaining("events/r03 is unavailable");
-        assertThat(cluster.findView("r01-n01").getFenceTime(1)).isEqualTo(END);
+        assertThat(ViewReads.findFenceTime(cluster.findView("r01-n01"), 1)).isEqualTo(END);
 
         cluster.network.heal();
         world.runFor(20 * SECOND);
         CompletableFuture<?> probed =
                 cluster.getAdministration().createStreams(TABLE, describeSite(2, "r02", null, false));
-        world.runUntil(() -> cluster.findView("r01-n01").getFenceTime(1) != END, 5 * SECOND);
+        world.runUntil(() -> ViewReads.findFenceTime(cluster.findView("r01-n01"), 1) != END, 5 * SECOND);
         cluster.network.isolate("r03");
         assertThatThrownBy(() -> cluster.await(probed)).hasMessageContaining("is unavailable");
         world.runFor(SECOND);
@@ -162,7 +162,7 @@ class StreamAdministrationTest {
 
         CompletableFuture<?> fenced =
                 cluster.getAdministration().createStreams(TABLE, describeSite(1, "r03", null, false));
-        world.runUntil(() -> cluster.findView("r01-n01").getFenceTime(0) != END, 5 * SECOND);
+        world.runUntil(() -> ViewReads.findFenceTime(cluster.findView("r01-n01"), 0) != END, 5 * SECOND);
         caller.restart();
         world.runUntil(() -> cluster.getTable().membershipVersion() == 1, 20 * SECOND);
         world.runFor(SECOND);

@@ -90,7 +90,7 @@ final class TestSite {
         assertThat(sender.getUnacknowledgedBytes()).isZero();
         cluster.awaitConvergence(getBoundary());
         for (String member : cluster.getEntry().members()) {
-            assertThat(formatRows(cluster.findView(member).read(Timestamps.BEGINNING, Timestamps.END)))
+            assertThat(formatRows(ViewReads.readRows(cluster.findView(member), Timestamps.BEGINNING, Timestamps.END)))
                     .isEqualTo(formatRows(generateRows(0, getBoundary())));
         }
     }

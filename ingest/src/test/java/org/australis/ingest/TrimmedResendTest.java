@@ -94,7 +94,7 @@ class TrimmedResendTest {
                 .contains("continue at its end");
         cluster.awaitConvergence(end + 1);
         assertThat(TestSite.formatRows(
-                        cluster.findView(cluster.getMember(2).getName()).read(end, END)))
+                        ViewReads.readRows(cluster.findView(cluster.getMember(2).getName()), end, END)))
                 .isEqualTo(TestSite.formatRows(newRow));
     }
 

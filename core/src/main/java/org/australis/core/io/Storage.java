@@ -1,7 +1,7 @@
 package org.australis.core.io;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -74,7 +74,7 @@ public interface Storage {
         CompletableFuture<byte[]> prefetch = new CompletableFuture<>();
         CompletableFuture<Supplier<byte[]>> result = prefetch.thenApply(bytes -> {
             if (!exists(path)) {
-                throw new UncheckedIOException(new NoSuchFileException(path));
+                throw new UncheckedIOException(new IOException(path + " does not exist"));
             }
             File file = open(path);
             try {

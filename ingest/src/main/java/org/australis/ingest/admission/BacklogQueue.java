@@ -75,10 +75,7 @@ final class BacklogQueue {
     }
 
     void scheduleAdmission() {
-        if (!admissionScheduled
-                && !segments.isEmpty()
-                && getAvailableBytes() > 0
-                && !member.getStore().getView().isBacklogPostponed()) {
+        if (!admissionScheduled && !segments.isEmpty() && getAvailableBytes() > 0) {
             admissionScheduled = true;
             environment.scheduler().execute(this::admitSegments);
         }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
+import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.Coverage;
@@ -52,12 +53,10 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
 
     /** Returns the paused streams for which {@code extent} has a new span. */
     static BitSet findPausedStreams(PartitionState logged, LogEntry.Segment extent) {
-        BitSet pausedStreams = new BitSet();
-        extent.streams().stream()
-                .filter(index -> logged.getStream(index).getState() == StreamState.PAUSED
-                        && !logged.getStream(index).getCoverage().contains(extent.from(), extent.to()))
-                .forEach(pausedStreams::set);
-        return pausedStreams;
+        return logged.selectInterruptedStreams(
+                extent.streams(),
+                stream -> stream.getState() == StreamState.PAUSED
+                        && !stream.getCoverage().contains(extent.from(), extent.to()));
     }
 
     /** Returns the name of the first of {@code streams}, or empty. */
@@ -68,37 +67,35 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
     }
 
     private static @Nullable Hole findHole(PartitionState logged, LogEntry.Segment extent) {
-        BitSet streams = extent.streams();
-        for (int index = streams.nextSetBit(0); index >= 0; index = streams.nextSetBit(index + 1)) {
-            Coverage coverage = logged.getStream(index).getCoverage();
-            if (coverage.getFrontier() < extent.from()) {
-                long streamCount = streams.stream()
-                        .filter(other -> logged.getStream(other).getCoverage().getFrontier() == coverage.getFrontier())
-                        .count();
-                return new Hole(
-                        logged.getStream(index).getDefinition().name(),
-                        (int) streamCount,
-                        coverage.findGaps(coverage.getFrontier(), extent.from()).getFirst());
-            }
+        int index = logged.selectStreams(extent.streams(), coverage -> coverage.getFrontier() < extent.from())
+                .nextSetBit(0);
+        if (index < 0) {
+            return null;
         }
-        return null;
+        Coverage coverage = logged.getStream(index).getCoverage();
+        return new Hole(
+                logged.getStream(index).getDefinition().name(),
+                logged.selectStreams(extent.streams(), other -> other.getFrontier() == coverage.getFrontier())
+                        .cardinality(),
+                coverage.findGaps(coverage.getFrontier(), extent.from()).getFirst());
     }
 
     private static BitSet findAbandonedRows(PartitionState logged, StreamColumns columns, SegmentRows source) {
         BitSet abandonedRows = new BitSet();
         LogEntry.Segment extent = source.segment();
         // A refusal for the new rows of a closed stream would also refuse those of the segment's open streams.
-        long closedStreamCount = extent.streams().stream()
-                .filter(index -> logged.getStream(index).getState() == StreamState.CLOSED)
-                .count();
+        int closedStreamCount = logged.selectStreams(
+                        extent.streams(), coverage -> coverage.getFrontier() == Timestamps.END)
+                .cardinality();
         boolean omitsClosedStreams =
                 closedStreamCount > 0 && closedStreamCount < extent.streams().cardinality();
         if (!omitsClosedStreams
-                && extent.streams().stream()
-                        .allMatch(index -> logged.getStream(index)
-                                .getAbandonedSpans()
-                                .intersect(extent.from(), extent.to())
-                                .isEmpty())) {
+                && logged.selectInterruptedStreams(
+                                extent.streams(),
+                                stream -> !stream.getAbandonedSpans()
+                                        .intersect(extent.from(), extent.to())
+                                        .isEmpty())
+                        .isEmpty()) {
             return abandonedRows;
         }
         int streamColumn = columns.getTable().streamColumn();

@@ -1,5 +1,6 @@
 package org.australis.ingest.admission;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -21,9 +22,12 @@ import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.store.SegmentRows;
 import org.australis.ingest.store.StreamColumns;
 import org.australis.protocol.source.SourceMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a source's segment against the table and the streams. Errors are INVALID and name the row and column. */
 final class SegmentValidator {
+    private static final int CHECKED_SLOT_COUNT = 128;
+
     private final StreamColumns columns;
     private final TableDefinition table;
     private final BitSet streams;
@@ -248,43 +252,77 @@ final class SegmentValidator {
         };
     }
 
+    /** A row in the span needs no check if an earlier one has its integer stream and site values, and that stream has started. */
     private void checkStreamsAndTimes(Batch rows, int firstStream) {
+        int[] streamValues = findIntValues(rows, table.streamColumn());
+        int[] siteValues = findIntValues(rows, table.siteColumn());
+        long[] times = rows.times();
+        long from = message.from();
+        long to = message.to();
+        int[] checkedRows = new int[CHECKED_SLOT_COUNT];
+        Arrays.fill(checkedRows, -1);
         for (int row = 0; row < rows.rowCount(); row++) {
-            int stream = table.streamColumn() < 0
-                    ? firstStream
-                    : columns.findStreamIndex(rows.getColumn(table.streamColumn()), row);
-            if (stream < 0 || !streams.get(stream)) {
-                throw createError(
-                        row,
-                        table.streamColumn(),
-                        "holds " + formatValue(rows, table.streamColumn(), row)
-                                + ", which is not a stream of the segment");
+            if (streamValues == null || siteValues == null) {
+                checkRow(rows, row, firstStream);
+                continue;
             }
-            TableEntry.Stream definition = columns.getStreams().get(stream);
-            long time = rows.times()[row];
-            if (time < message.from() || time >= message.to()) {
-                throw createError(
-                        row, table.timeColumn(), "holds " + Timestamps.format(time) + ", which is outside the span");
-            }
-            if (time < definition.start()) {
-                throw createError(
-                        row,
-                        table.timeColumn(),
-                        "holds " + Timestamps.format(time) + ", but stream '" + definition.name() + "' starts at "
-                                + Timestamps.format(definition.start()));
-            }
-            if (table.siteColumn() >= 0
-                    && RowOrder.compareValues(rows.getColumn(table.siteColumn()), row, columns.getSiteValues(), stream)
-                            != 0) {
-                throw createError(
-                        row,
-                        table.siteColumn(),
-                        "holds " + formatValue(rows, table.siteColumn(), row) + ", but stream '" + definition.name()
-                                + (definition.site().isEmpty()
-                                        ? "' has no site"
-                                        : "' is of site '" + definition.site() + "'"));
+            int slot = streamValues[row] & (CHECKED_SLOT_COUNT - 1);
+            int checkedRow = checkedRows[slot];
+            boolean isImplied = checkedRow >= 0
+                    && streamValues[checkedRow] == streamValues[row]
+                    && siteValues[checkedRow] == siteValues[row]
+                    && times[row] >= from
+                    && times[row] < to;
+            if (!isImplied && checkRow(rows, row, firstStream).start() <= from) {
+                checkedRows[slot] = row;
             }
         }
+    }
+
+    /** Returns zeros for an absent column, and null for one of another type or with NULLs. */
+    private static int @Nullable [] findIntValues(Batch rows, int column) {
+        if (column < 0) {
+            return new int[rows.rowCount()];
+        }
+        return rows.getColumn(column) instanceof Column.Ints ints && ints.nulls() == null ? ints.values() : null;
+    }
+
+    /** Returns the stream of the row. */
+    private TableEntry.Stream checkRow(Batch rows, int row, int firstStream) {
+        int stream = table.streamColumn() < 0
+                ? firstStream
+                : columns.findStreamIndex(rows.getColumn(table.streamColumn()), row);
+        if (stream < 0 || !streams.get(stream)) {
+            throw createError(
+                    row,
+                    table.streamColumn(),
+                    "holds " + formatValue(rows, table.streamColumn(), row) + ", which is not a stream of the segment");
+        }
+        TableEntry.Stream definition = columns.getStreams().get(stream);
+        long time = rows.times()[row];
+        if (time < message.from() || time >= message.to()) {
+            throw createError(
+                    row, table.timeColumn(), "holds " + Timestamps.format(time) + ", which is outside the span");
+        }
+        if (time < definition.start()) {
+            throw createError(
+                    row,
+                    table.timeColumn(),
+                    "holds " + Timestamps.format(time) + ", but stream '" + definition.name() + "' starts at "
+                            + Timestamps.format(definition.start()));
+        }
+        if (table.siteColumn() >= 0
+                && RowOrder.compareValues(rows.getColumn(table.siteColumn()), row, columns.getSiteValues(), stream)
+                        != 0) {
+            throw createError(
+                    row,
+                    table.siteColumn(),
+                    "holds " + formatValue(rows, table.siteColumn(), row) + ", but stream '" + definition.name()
+                            + (definition.site().isEmpty()
+                                    ? "' has no site"
+                                    : "' is of site '" + definition.site() + "'"));
+        }
+        return definition;
     }
 
     private String formatValue(Batch rows, int column, int row) {

@@ -76,16 +76,13 @@ public final class Sequencer {
     /** Returns a stream for which the segment has a new span before the restore time, or null. */
     @Nullable
     StreamProgress findRestoredStream(LogEntry.Segment segment) {
-        BitSet streams = segment.streams();
-        for (int index = streams.nextSetBit(0); index >= 0; index = streams.nextSetBit(index + 1)) {
-            StreamProgress stream = member.getStore().getLogged().getStream(index);
-            if (segment.from() < stream.getRestoreTime()
-                    && !stream.getCoverage()
-                            .contains(segment.from(), Math.min(segment.to(), stream.getRestoreTime()))) {
-                return stream;
-            }
-        }
-        return null;
+        PartitionState logged = member.getStore().getLogged();
+        BitSet streams = logged.selectInterruptedStreams(
+                segment.streams(),
+                stream -> segment.from() < stream.getRestoreTime()
+                        && !stream.getCoverage()
+                                .contains(segment.from(), Math.min(segment.to(), stream.getRestoreTime())));
+        return streams.isEmpty() ? null : logged.getStream(streams.nextSetBit(0));
     }
 
     /** Compares the parts of a segment that the log has. The outcomes are those of {@link #admit}. */
@@ -96,7 +93,7 @@ public final class Sequencer {
             return null;
         }
         AustralisException trimmedOutcome = null;
-        for (StreamSpan overlap : listOverlaps(source.segment())) {
+        for (StreamSpan overlap : member.getStore().getLogged().findOverlaps(source.segment())) {
             AustralisException refusal = compareOverlap(source, overlap);
             if (refusal != null && refusal.code() == AustralisException.Code.TRIMMED) {
                 trimmedOutcome = refusal;
@@ -112,33 +109,28 @@ public final class Sequencer {
         PartitionState logged = member.getStore().getLogged();
         LogEntry.Segment segment = source.segment();
         return (hasAllRows || findRestoredStream(segment) == null)
-                && listOverlaps(segment).stream().allMatch(overlap -> compareOverlap(source, overlap) == null)
+                && logged.findOverlaps(segment).stream().allMatch(overlap -> compareOverlap(source, overlap) == null)
                 && SegmentSelection.findPausedStreams(logged, segment).isEmpty();
     }
 
-    private List<StreamSpan> listOverlaps(LogEntry.Segment segment) {
-        PartitionState logged = member.getStore().getLogged();
-        return StreamSpan.collect(
-                segment.streams(),
-                index -> logged.getStream(index).getCoverage().intersect(segment.from(), segment.to()));
-    }
-
     private @Nullable AustralisException checkGap(Primary primary, LogEntry.Segment segment, StreamSpan gap) {
-        boolean extendsPrefix = false;
-        for (int index = gap.streams().nextSetBit(0);
-                index >= 0;
-                index = gap.streams().nextSetBit(index + 1)) {
-            StreamProgress stream = member.getStore().getLogged().getStream(index);
-            if (stream.getState() == StreamState.PAUSED) {
-                // A deposed primary may have missed a RESUME. It cannot commit this entry, so its refusal never holds.
-                primary.append(new LogEntry.TermStart(primary.getTerm()));
-                return createError(AustralisException.Code.CONFLICT, segment, stream, "the stream is paused");
-            }
-            extendsPrefix |= stream.getCoverage().getFrontier() == gap.from();
+        PartitionState logged = member.getStore().getLogged();
+        BitSet pausedStreams =
+                logged.selectInterruptedStreams(gap.streams(), stream -> stream.getState() == StreamState.PAUSED);
+        if (!pausedStreams.isEmpty()) {
+            // A deposed primary may have missed a RESUME. It cannot commit this entry, so its refusal never holds.
+            primary.append(new LogEntry.TermStart(primary.getTerm()));
+            return createError(
+                    AustralisException.Code.CONFLICT,
+                    segment,
+                    logged.getStream(pausedStreams.nextSetBit(0)),
+                    "the stream is paused");
         }
         if (segment.rowCount() > 0
                 && member.getDiskSpace() != DiskSpace.AMPLE
-                && (member.getDiskSpace() == DiskSpace.FULL || !extendsPrefix)) {
+                && (member.getDiskSpace() == DiskSpace.FULL
+                        || logged.selectStreams(gap.streams(), coverage -> coverage.getFrontier() == gap.from())
+                                .isEmpty())) {
             return new AustralisException(AustralisException.Code.UNAVAILABLE, "the disk of the primary is full");
         }
         return null;

@@ -192,7 +192,7 @@ public final class Member {
             endRole();
             election.postpone(replica.endpoint.timeouts().failureTimeoutNanos());
             if (!isMember()) {
-                replica.store.getView().resetListeners();
+                replica.store.getView().discardObservers();
             }
         }
         peers.updatePeers();
@@ -228,7 +228,7 @@ public final class Member {
             endRole();
         }
         if (!isReadable()) {
-            replica.store.getView().resetListeners();
+            replica.store.getView().discardObservers();
         }
         peers.sendHeartbeats(isHistoryComplete());
         historyCopier.poll();

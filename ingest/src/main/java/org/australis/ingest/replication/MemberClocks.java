@@ -26,7 +26,13 @@ public final class MemberClocks {
     }
 
     public long getLatestTime() {
-        return streamTimes().max().orElseThrow();
+        long now = clock.monotonicNanos();
+        long latestTime = clock.wallNanos();
+        for (String node : replica.getEntry().members()) {
+            Long offset = offsetsByNode.get(node);
+            latestTime = offset == null ? latestTime : Math.max(latestTime, Timestamps.add(offset, now));
+        }
+        return latestTime;
     }
 
     /** Returns the upper median of the known clocks. */

@@ -20,6 +20,20 @@ public final class Coverage {
         lastBoundary = start;
     }
 
+    public Coverage createCopy() {
+        Coverage copy = new Coverage(start);
+        listSpans().forEach(span -> copy.add(span.from(), span.to()));
+        copy.lastBoundary = lastBoundary;
+        return copy;
+    }
+
+    public boolean hasEqualState(Coverage other) {
+        return start == other.start
+                && frontier == other.frontier
+                && lastBoundary == other.lastBoundary
+                && spansBeyondFrontier.toList().equals(other.spansBeyondFrontier.toList());
+    }
+
     /** Returns the end of the contiguous prefix. */
     public long getFrontier() {
         return frontier;

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -27,6 +28,11 @@ public final class PartitionState {
     public record Fence(long membershipVersion, long time, BitSet closedStreams) {}
 
     private final List<StreamProgress> streams = new ArrayList<>();
+    private final StreamRuns<StreamContent> contents = new StreamRuns<>();
+
+    /** A superset of the streams that are paused, or have a restore time or an abandoned span. */
+    private final BitSet interruptedStreams = new BitSet();
+
     private final Map<String, Integer> streamIndexes = new HashMap<>();
     private final List<Fence> fences = new ArrayList<>();
     private List<LogPosition> termStarts = List.of();
@@ -45,7 +51,7 @@ public final class PartitionState {
         state.lastIndex = outline.lastIndex();
         state.latestTime = reader.readLong();
         state.rowsEnd = reader.readLong();
-        reader.readList(StreamProgress::read).forEach(state::addStream);
+        reader.readList(source -> StreamProgress.read(source, state.contents)).forEach(state::addStream);
         state.fences.addAll(
                 reader.readList(source -> new Fence(source.readVarLong(), source.readLong(), StreamSets.read(source))));
         if (reader.remaining() > 0) {
@@ -54,6 +60,9 @@ public final class PartitionState {
         }
         if (reader.remaining() > 0) {
             state.streams.forEach(stream -> stream.setStateChangeCount(reader.readVarLong()));
+        }
+        for (int index = 0; index < state.streams.size(); index++) {
+            state.updateInterruption(index);
         }
         return state;
     }
@@ -95,6 +104,13 @@ public final class PartitionState {
         return streams.get(index);
     }
 
+    /** Returns an index up to which the streams from {@code index} on have equal coverage, row times and {@link StreamState}. */
+    public int findEqualStreamsEnd(int index) {
+        int nextInterrupted = interruptedStreams.nextSetBit(index);
+        int end = contents.getRunEnd(index);
+        return nextInterrupted < 0 ? end : Math.clamp(nextInterrupted, index + 1, end);
+    }
+
     /** Returns the index of a stream, or -1. */
     public int findStreamIndex(String name) {
         return streamIndexes.getOrDefault(name, -1);
@@ -102,11 +118,31 @@ public final class PartitionState {
 
     /** Returns the indexes of the streams that are in {@code state}. */
     public BitSet findStreams(StreamState state) {
+        if (state == StreamState.PAUSED) {
+            return selectInterruptedStreams(interruptedStreams, stream -> stream.getState() == state);
+        }
         BitSet indexes = new BitSet();
         for (int index = 0; index < streams.size(); index++) {
             indexes.set(index, streams.get(index).getState() == state);
         }
         return indexes;
+    }
+
+    /** Returns those of {@code indexes} whose coverage satisfies {@code condition}. */
+    public BitSet selectStreams(BitSet indexes, Predicate<Coverage> condition) {
+        return contents.selectStreams(indexes, content -> condition.test(content.coverage));
+    }
+
+    /**
+     * Returns those of {@code indexes} that satisfy {@code condition}, which must imply that the stream is paused, or has a restore time or
+     * an abandoned span.
+     */
+    public BitSet selectInterruptedStreams(BitSet indexes, Predicate<StreamProgress> condition) {
+        BitSet result = new BitSet();
+        if (interruptedStreams.intersects(indexes)) {
+            indexes.stream().filter(index -> condition.test(streams.get(index))).forEach(result::set);
+        }
+        return result;
     }
 
     /** Returns the fences in ascending order of version. */
@@ -141,8 +177,13 @@ public final class PartitionState {
 
     /** Returns the parts of a segment that are absent. */
     public List<StreamSpan> findGaps(BitSet segmentStreams, long from, long to) {
-        return StreamSpan.collect(
-                segmentStreams, index -> streams.get(index).getCoverage().findGaps(from, to));
+        return contents.collectSpans(segmentStreams, content -> content.coverage.findGaps(from, to));
+    }
+
+    /** Returns the parts of a segment that are present. */
+    public List<StreamSpan> findOverlaps(LogEntry.Segment segment) {
+        return contents.collectSpans(
+                segment.streams(), content -> content.coverage.intersect(segment.from(), segment.to()));
     }
 
     public void apply(LogEntry entry) {
@@ -157,13 +198,20 @@ public final class PartitionState {
             }
             case LogEntry.StreamCreation creation -> applyCreation(creation);
             case LogEntry.PauseChange change ->
-                change.streams().stream().forEach(index -> streams.get(index).setPaused(change.paused()));
+                change.streams().stream().forEach(index -> {
+                    streams.get(index).setPaused(change.paused());
+                    updateInterruption(index);
+                });
             case LogEntry.Restore restore -> {
                 lastRestoreTime = restore.time();
+                interruptedStreams.set(0, streams.size());
                 streams.forEach(stream -> stream.setRestoreTime(restore.time()));
             }
             case LogEntry.RestoreTimeChange change ->
-                change.streams().stream().forEach(index -> streams.get(index).setRestoreTime(change.time()));
+                change.streams().stream().forEach(index -> {
+                    streams.get(index).setRestoreTime(change.time());
+                    updateInterruption(index);
+                });
             case LogEntry.Fence fence ->
                 fences.add(new Fence(fence.membershipVersion(), computeFenceTime(), findStreams(StreamState.CLOSED)));
         }
@@ -173,18 +221,24 @@ public final class PartitionState {
     private void applyCreation(LogEntry.StreamCreation creation) {
 
         creation.streams().forEach(definition -> {
-            StreamProgress stream = new StreamProgress(definition);
+            StreamProgress stream =
+                    new StreamProgress(definition, contents, new StreamContent(new Coverage(definition.start())));
             if (definition.start() < lastRestoreTime) {
                 stream.setRestoreTime(lastRestoreTime);
             }
             addStream(stream);
+            updateInterruption(streams.size() - 1);
         });
     }
 
     private void applySegment(LogEntry.Segment segment) {
         BitSet indexes = segment.streams();
-        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-            streams.get(index).addSegment(segment);
+        contents.updateValues(indexes, content -> content.addSegment(segment));
+        if (segment.abandoned()) {
+            interruptedStreams.or(indexes);
+        }
+        if (interruptedStreams.intersects(indexes)) {
+            indexes.stream().forEach(index -> streams.get(index).addAbandonedSpan(segment));
         }
         latestTime = Math.max(latestTime, segment.getFiniteEnd());
         rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
@@ -199,6 +253,15 @@ public final class PartitionState {
             minFrontier = Math.min(minFrontier, stream.getCoverage().getFrontier());
         }
         return Math.min(time, minFrontier);
+    }
+
+    private void updateInterruption(int index) {
+        StreamProgress stream = streams.get(index);
+        interruptedStreams.set(
+                index,
+                stream.wasPausedLast()
+                        || stream.isRestored()
+                        || !stream.getAbandonedSpans().isEmpty());
     }
 
     private void addStream(StreamProgress stream) {

@@ -13,25 +13,30 @@ import org.australis.ingest.log.LogEntry;
 /** The state of one stream. */
 public final class StreamProgress {
     private final TableEntry.Stream definition;
-    private final Coverage coverage;
+    private final StreamRuns<StreamContent> contents;
+    private final int index;
     private final SpanSet abandonedSpans = new SpanSet();
     private boolean paused;
     private long stateChangeCount;
     private long restoreTime = Timestamps.BEGINNING;
-    private long firstRowTime = Timestamps.END;
-    private long rowsEnd = Timestamps.BEGINNING;
 
-    StreamProgress(TableEntry.Stream definition) {
+    /** Adds the stream to {@code contents}. */
+    StreamProgress(TableEntry.Stream definition, StreamRuns<StreamContent> contents, StreamContent content) {
         this.definition = definition;
-        coverage = new Coverage(definition.start());
+        this.contents = contents;
+        index = contents.getStreamCount();
+        contents.addStream(content);
     }
 
-    static StreamProgress read(WireReader reader) {
-        StreamProgress stream = new StreamProgress(LogEntry.StreamCreation.readStream(reader));
-        stream.paused = reader.readBoolean();
-        stream.firstRowTime = reader.readLong();
-        stream.rowsEnd = reader.readLong();
-        readSpans(reader).forEach(span -> stream.coverage.add(span.from(), span.to()));
+    static StreamProgress read(WireReader reader, StreamRuns<StreamContent> contents) {
+        TableEntry.Stream definition = LogEntry.StreamCreation.readStream(reader);
+        boolean isPaused = reader.readBoolean();
+        StreamContent content = new StreamContent(new Coverage(definition.start()));
+        content.firstRowTime = reader.readLong();
+        content.rowsEnd = reader.readLong();
+        readSpans(reader).forEach(span -> content.coverage.add(span.from(), span.to()));
+        StreamProgress stream = new StreamProgress(definition, contents, content);
+        stream.paused = isPaused;
         readSpans(reader).forEach(span -> stream.abandonedSpans.add(span.from(), span.to()));
         // Earlier versions have no count. Such a stream may have been paused and resumed.
         stream.stateChangeCount =
@@ -42,9 +47,9 @@ public final class StreamProgress {
     static void write(WireWriter writer, StreamProgress stream) {
         LogEntry.StreamCreation.writeStream(writer, stream.definition);
         writer.writeBoolean(stream.paused);
-        writer.writeLong(stream.firstRowTime);
-        writer.writeLong(stream.rowsEnd);
-        writeSpans(writer, stream.coverage.listSpans());
+        writer.writeLong(stream.getFirstRowTime());
+        writer.writeLong(stream.getRowsEnd());
+        writeSpans(writer, stream.getCoverage().listSpans());
         writeSpans(writer, stream.abandonedSpans.toList());
     }
 
@@ -52,8 +57,9 @@ public final class StreamProgress {
         return definition;
     }
 
+    /** Other streams may share the result. Do not change it, or keep it across an append. */
     public Coverage getCoverage() {
-        return coverage;
+        return contents.getValue(index).coverage;
     }
 
     /** Returns the spans of pauses, and the holes that an operator's pause or close has filled. */
@@ -63,17 +69,17 @@ public final class StreamProgress {
 
     /** Returns a time at or before every row of the stream. */
     public long getFirstRowTime() {
-        return firstRowTime;
+        return contents.getValue(index).firstRowTime;
     }
 
     /** Returns a time after every row of the stream. */
     public long getRowsEnd() {
-        return rowsEnd;
+        return contents.getValue(index).rowsEnd;
     }
 
     /** A stream whose source has sent its end is closed only once it has no holes. */
     public StreamState getState() {
-        if (coverage.getFrontier() == Timestamps.END) {
+        if (getCoverage().getFrontier() == Timestamps.END) {
             return StreamState.CLOSED;
         }
         return paused ? StreamState.PAUSED : StreamState.ACTIVE;
@@ -115,10 +121,7 @@ public final class StreamProgress {
         }
     }
 
-    void addSegment(LogEntry.Segment segment) {
-        coverage.add(segment.from(), segment.to());
-        firstRowTime = Math.min(firstRowTime, segment.firstRowTime());
-        rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
+    void addAbandonedSpan(LogEntry.Segment segment) {
         // The first release did not mark the segments of a pause.
         if (segment.abandoned() || (paused && segment.rowCount() == 0 && segment.to() != Timestamps.END)) {
             abandonedSpans.add(segment.from(), segment.to());

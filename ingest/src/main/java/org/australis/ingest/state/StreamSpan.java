@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.australis.core.time.Span;
 import org.australis.ingest.log.LogEntry;
 
@@ -13,10 +14,18 @@ import org.australis.ingest.log.LogEntry;
 public record StreamSpan(BitSet streams, long from, long to) {
     /** Groups the spans that {@code spanFinder} returns for each stream index by span. */
     public static List<StreamSpan> collect(BitSet streams, IntFunction<List<Span>> spanFinder) {
+        return collectRuns(streams, stream -> stream + 1, spanFinder);
+    }
+
+    /** The spans of a stream apply to all streams from it to its result of {@code runEndFinder}. */
+    static List<StreamSpan> collectRuns(
+            BitSet streams, IntUnaryOperator runEndFinder, IntFunction<List<Span>> spanFinder) {
+        int runEnd = 0;
         Map<Span, BitSet> streamsBySpan = new LinkedHashMap<>();
         Span lastSpan = null;
         BitSet lastStreams = null;
-        for (int stream = streams.nextSetBit(0); stream >= 0; stream = streams.nextSetBit(stream + 1)) {
+        for (int stream = streams.nextSetBit(0); stream >= 0; stream = streams.nextSetBit(runEnd)) {
+            runEnd = runEndFinder.applyAsInt(stream);
             for (Span span : spanFinder.apply(stream)) {
                 // Usually all streams have the same span.
                 if (lastStreams == null
@@ -26,7 +35,7 @@ public record StreamSpan(BitSet streams, long from, long to) {
                     lastSpan = span;
                     lastStreams = streamsBySpan.computeIfAbsent(span, _ -> new BitSet());
                 }
-                lastStreams.set(stream);
+                lastStreams.set(stream, runEnd);
             }
         }
         List<StreamSpan> result = new ArrayList<>();

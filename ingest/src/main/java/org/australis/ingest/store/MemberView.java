@@ -14,14 +14,11 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchRanges;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.schema.TableDefinition;
-import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
@@ -30,9 +27,9 @@ import org.australis.ingest.StreamState;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
-import org.australis.ingest.state.Coverage;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
+import org.australis.ingest.state.StreamRuns;
 import org.australis.ingest.state.StreamSpan;
 
 /** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
@@ -40,8 +37,6 @@ public final class MemberView implements PartitionView {
 
     private static final int MAX_REPLAY_COUNT = 1 << 15;
 
-    private static final long RESULT_CACHE_BYTES = 8 << 20;
-    private static final long RESULT_IDLE_TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
     private static final int STEP_CACHE_COUNT = 64;
     private static final int STEP_BYTES_PER_ROW = 128;
     private static final int READ_BLOCK_BYTES = 256 << 10;
@@ -57,18 +52,16 @@ public final class MemberView implements PartitionView {
     /** Long enough for a relayed heartbeat, and by default short enough to report a stall within a bound of 1 s. */
     private final long sourceTimeoutNanos;
 
-    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final List<Observer> observers = new CopyOnWriteArrayList<>();
     private final Deque<LiveArrival> recentArrivals = new ArrayDeque<>();
-    private final BatchCache<Span> readResults;
+
     private final LinkedHashMap<Step, Long> stepEnds = new LinkedHashMap<>();
     /** One per logged stream. The committed streams are a prefix. */
     private final List<MemberStream> streams = new ArrayList<>();
 
     private List<MemberStream> committedStreams = List.of();
-    private final FrontierCache frontiers = new FrontierCache();
+    private StreamRuns<ReceivedInput> inputs = new StreamRuns<>();
     private long consumerFloor = Timestamps.BEGINNING;
-    private boolean isBacklogPostponed;
 
     MemberView(PartitionStore store, Environment environment) {
         this.store = store;
@@ -77,7 +70,6 @@ public final class MemberView implements PartitionView {
         intactSpans = new IntactSpans(store, scheduler);
         stepMemory = new StepMemory(environment.capacities());
         sourceTimeoutNanos = 5 * environment.timeouts().heartbeatIntervalNanos();
-        readResults = new BatchCache<>(environment, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
     }
 
     @Override
@@ -86,20 +78,8 @@ public final class MemberView implements PartitionView {
     }
 
     @Override
-    public List<? extends InputProgress> listFrontiers(BitSet streamIndexes) {
-        return frontiers.listFrontiers(streams, streamIndexes);
-    }
-
-    @Override
-    public long getFenceTime(long membershipVersion) {
-        long time = Timestamps.END;
-        for (PartitionState.Fence fence : store.getCommitted().getFences().reversed()) {
-            if (fence.membershipVersion() <= membershipVersion) {
-                break;
-            }
-            time = Math.min(time, fence.time());
-        }
-        return time;
+    public int findEqualStreamsEnd(int streamIndex) {
+        return Math.min(inputs.getRunEnd(streamIndex), store.getCommitted().findEqualStreamsEnd(streamIndex));
     }
 
     @Override
@@ -168,36 +148,6 @@ public final class MemberView implements PartitionView {
     }
 
     @Override
-    public Batch read(long from, long to, BitSet excludedStreams) {
-        requireRetained(from, to);
-        Supplier<Batch> reader = () -> concatenateRows(
-                readStreams(excludeStreams(from, to, excludedStreams)).reversed());
-        return excludedStreams.isEmpty()
-                ? readResults
-                        .getOrLoad(new Span(from, to), () -> BatchRanges.wrapBatch(reader.get()))
-                        .iterator()
-                        .next()
-                : reader.get();
-    }
-
-    @Override
-    public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to, BitSet excludedStreams) {
-        return readStreamsAsynchronously(excludeStreams(from, to, excludedStreams), true, _ -> true)
-                .thenApply(rows -> () -> concatenateRows(rows.get()));
-    }
-
-    private StreamSpan excludeStreams(long from, long to, BitSet excludedStreams) {
-        BitSet includedStreams = new BitSet();
-        includedStreams.set(0, streams.size());
-        includedStreams.andNot(excludedStreams);
-        return new StreamSpan(includedStreams, from, to);
-    }
-
-    private static Batch concatenateRows(List<StreamRows> parts) {
-        return Batch.concatenate(parts.stream().map(StreamRows::rows).toList());
-    }
-
-    @Override
     public List<StreamRows> readStreams(StreamSpan span) {
         requireRetained(span.from(), span.to());
         SpanCollector collector = new SpanCollector(span, store.getColumns(), stepMemory.createCollector());
@@ -261,15 +211,6 @@ public final class MemberView implements PartitionView {
         }
     }
 
-    public boolean isBacklogPostponed() {
-        return isBacklogPostponed;
-    }
-
-    @Override
-    public void setBacklogPostponed(boolean isPostponed) {
-        isBacklogPostponed = isPostponed;
-    }
-
     public long getConsumerFloor() {
         return consumerFloor;
     }
@@ -277,18 +218,6 @@ public final class MemberView implements PartitionView {
     @Override
     public void setConsumerFloor(long time) {
         consumerFloor = time;
-    }
-
-    @Override
-    public void addListener(Listener listener) {
-        listeners.add(listener);
-        removeOldArrivals();
-        recentArrivals.forEach(arrival -> notifyListener(listener, arrival));
-    }
-
-    private static void notifyListener(Listener listener, LiveArrival arrival) {
-        StreamSpan span = arrival.span();
-        listener.onReceive(span.streams().stream().toArray(), span.from(), span.to(), arrival.originNanos());
     }
 
     @Override
@@ -313,37 +242,29 @@ public final class MemberView implements PartitionView {
         return store.getCommitted().getFences();
     }
 
-    @Override
-    public void removeListener(Listener listener) {
-        listeners.remove(listener);
-    }
-
     /** Records a sign of life from the sources of some streams, {@code ageNanos} ago. */
     public void recordSourceActivity(BitSet streamIndexes, long ageNanos) {
         long expiryNanos = Timestamps.subtract(clock.monotonicNanos() + sourceTimeoutNanos, ageNanos);
-        for (int index = streamIndexes.nextSetBit(0);
-                index >= 0 && index < streams.size();
-                index = streamIndexes.nextSetBit(index + 1)) {
-            MemberStream stream = streams.get(index);
-            stream.activityExpiryNanos = Math.max(stream.activityExpiryNanos, expiryNanos);
-        }
+        inputs.updateValues(
+                streamIndexes.get(0, streams.size()),
+                input -> input.activityExpiryNanos = Math.max(input.activityExpiryNanos, expiryNanos));
     }
 
     /** Returns whether all rows of some streams in {@code [from, to)} are readable already. An empty span is. */
     public boolean isReceived(BitSet streamIndexes, long from, long to) {
         return from >= to
-                || streamIndexes.stream()
-                        .allMatch(index -> streams.get(index).received.contains(from, to));
+                || inputs.selectStreams(streamIndexes, input -> !input.coverage.contains(from, to))
+                        .isEmpty();
     }
 
     /** Returns for how long a stream has had a hole whose start has not advanced, or 0 if it has no hole. */
     public long getHoleIdleNanos(int streamIndex) {
-        MemberStream stream = streams.get(streamIndex);
-        return stream.hasHole() ? clock.monotonicNanos() - stream.holeProgressNanos : 0;
+        ReceivedInput input = inputs.getValue(streamIndex);
+        return input.hasHole() ? clock.monotonicNanos() - input.holeProgressNanos : 0;
     }
 
-    /** Removes all listeners and observers, and tells them to start again. */
-    public void resetListeners() {
+    /** Removes all observers, and tells them to start again. */
+    public void discardObservers() {
         List<Observer> removedObservers = List.copyOf(observers);
         observers.clear();
         removedObservers.forEach(Observer::onDiscard);
@@ -352,12 +273,9 @@ public final class MemberView implements PartitionView {
 
     /** Applies the commit of a stream or a fence. Observers stay, since no readable row has changed. */
     void notifyMembershipChange() {
-        frontiers.clear();
         int streamCount = store.getCommitted().getStreams().size();
         committedStreams = List.copyOf(streams.subList(0, streamCount));
-        List<Listener> removedListeners = List.copyOf(listeners);
-        listeners.clear();
-        removedListeners.forEach(Listener::onReset);
+
         observers.forEach(Observer::onCommit);
     }
 
@@ -365,75 +283,58 @@ public final class MemberView implements PartitionView {
     void rebuild() {
         streams.clear();
         recentArrivals.clear();
-        readResults.removeIf(_ -> true);
+        inputs = new StreamRuns<>();
         stepEnds.clear();
         addLoggedStreams();
-        resetListeners();
+        discardObservers();
     }
 
     void addLoggedStreams() {
         List<StreamProgress> loggedStreams = store.getLogged().getStreams();
+        long now = clock.monotonicNanos();
         while (streams.size() < loggedStreams.size()) {
-            streams.add(new MemberStream(streams.size(), loggedStreams.get(streams.size())));
+            StreamProgress logged = loggedStreams.get(streams.size());
+            inputs.addStream(new ReceivedInput(logged.getCoverage(), logged.getAbandonedSpans(), now));
+            streams.add(new MemberStream(streams.size(), logged.getDefinition(), inputs));
         }
     }
 
     /** Returns the parts of a segment that are not yet readable. */
     List<StreamSpan> findUnreceivedParts(LogEntry.Segment segment) {
-        return StreamSpan.collect(
-                segment.streams(), index -> streams.get(index).received.findGaps(segment.from(), segment.to()));
+        return inputs.collectSpans(segment.streams(), input -> input.coverage.findGaps(segment.from(), segment.to()));
     }
 
     /** Makes a stored segment readable. */
     void addSegment(LogEntry.Segment segment, long originNanos) {
         List<StreamSpan> parts = findUnreceivedParts(segment);
         if (!parts.isEmpty() && segment.rowCount() > 0) {
-            readResults.removeIf(span -> segment.mayHaveRowsIn(span.from(), span.to()));
+
             stepEnds.keySet().removeIf(step -> segment.mayHaveRowsIn(step.from(), step.limit()));
         }
         long now = clock.monotonicNanos();
         for (StreamSpan part : parts) {
-            part.streams().stream().forEach(index -> streams.get(index).addSpan(part.from(), part.to(), now));
-            if (segment.abandoned()) {
-                part.streams().stream()
-                        .forEach(index -> streams.get(index).abandonedSpans.add(part.from(), part.to()));
-            }
+            inputs.updateValues(
+                    part.streams(), input -> input.addSpan(part.from(), part.to(), segment.abandoned(), now));
         }
-        frontiers.clear();
-        if (originNanos != NO_ORIGIN) {
-            recordSourceActivity(segment.streams(), 0);
+        if (originNanos == NO_ORIGIN) {
+            return;
         }
+        recordSourceActivity(segment.streams(), 0);
         for (StreamSpan part : parts) {
             BitSet indexes = part.streams().get(0, committedStreams.size());
             long finiteEnd = Math.clamp(segment.getFiniteEnd(), part.from(), part.to());
-            notifyArrival(new LiveArrival(
-                    new StreamSpan(indexes, part.from(), finiteEnd),
-                    segment.abandoned() ? NO_ORIGIN : originNanos,
-                    now,
-                    segment.rowCount()));
-            notifyArrival(new LiveArrival(new StreamSpan(indexes, finiteEnd, part.to()), NO_ORIGIN, now, 0));
+            if (!segment.abandoned() && finiteEnd > part.from() && !indexes.isEmpty()) {
+                LiveArrival arrival = new LiveArrival(
+                        new StreamSpan(indexes, part.from(), finiteEnd), originNanos, now, segment.rowCount());
+                observers.forEach(observer -> observer.onArrival(arrival));
+                recentArrivals.add(arrival);
+                removeOldArrivals();
+            }
         }
     }
 
     void notifyCommit() {
-        frontiers.clear();
-        listeners.forEach(Listener::onCommit);
         observers.forEach(Observer::onCommit);
-    }
-
-    private void notifyArrival(LiveArrival arrival) {
-        if (arrival.span().from() == arrival.span().to()
-                || arrival.span().streams().isEmpty()) {
-            return;
-        }
-        if (arrival.originNanos() != NO_ORIGIN) {
-            observers.forEach(observer -> observer.onArrival(arrival));
-            recentArrivals.add(arrival);
-            removeOldArrivals();
-        }
-        for (Listener listener : listeners) {
-            notifyListener(listener, arrival);
-        }
     }
 
     private void removeOldArrivals() {
@@ -448,32 +349,16 @@ public final class MemberView implements PartitionView {
     private final class MemberStream implements StreamView {
         private final int index;
         private final TableEntry.Stream definition;
-        /** The logged and the offered spans. */
-        private final Coverage received;
+        private final StreamRuns<ReceivedInput> runs;
 
-        /** Unlike those of the log, they outlast a truncation that keeps their segments as offers. */
-        private final SpanSet abandonedSpans = new SpanSet();
-
-        private long activityExpiryNanos = Long.MIN_VALUE;
-        private long holeProgressNanos = clock.monotonicNanos();
-
-        MemberStream(int index, StreamProgress logged) {
+        MemberStream(int index, TableEntry.Stream definition, StreamRuns<ReceivedInput> runs) {
             this.index = index;
-            definition = logged.getDefinition();
-            received = new Coverage(definition.start());
-            logged.getCoverage().listSpans().forEach(span -> received.add(span.from(), span.to()));
-            logged.getAbandonedSpans().toList().forEach(span -> abandonedSpans.add(span.from(), span.to()));
+            this.definition = definition;
+            this.runs = runs;
         }
 
-        void addSpan(long from, long to, long nowNanos) {
-            if (!hasHole() || from <= received.getFrontier()) {
-                holeProgressNanos = nowNanos;
-            }
-            received.add(from, to);
-        }
-
-        boolean hasHole() {
-            return received.getFrontier() < received.getLastBoundary();
+        private ReceivedInput getInput() {
+            return runs.getValue(index);
         }
 
         @Override
@@ -488,28 +373,18 @@ public final class MemberView implements PartitionView {
 
         @Override
         public long getLiveFrontier() {
-            return received.getLastBoundary();
+            return getInput().coverage.getLastBoundary();
         }
 
         @Override
         public boolean isReceived(long from, long to) {
-            return from >= getRetainedFrom() && received.contains(from, to);
-        }
-
-        @Override
-        public long findCoverageChange(long from, long limit) {
-            List<Span> gaps = received.findGaps(from, limit);
-            if (gaps.isEmpty()) {
-                return limit;
-            }
-            return gaps.getFirst().from() > from
-                    ? gaps.getFirst().from()
-                    : gaps.getFirst().to();
+            return from >= getRetainedFrom() && getInput().coverage.contains(from, to);
         }
 
         @Override
         public List<Span> listUncommittedSpans() {
-            List<Span> spans = received.intersect(getCommittedFrontier(), Timestamps.END);
+            SpanSet abandonedSpans = getInput().abandonedSpans;
+            List<Span> spans = getInput().coverage.intersect(getCommittedFrontier(), Timestamps.END);
             return abandonedSpans.isEmpty()
                     ? spans
                     : spans.stream()
@@ -530,7 +405,7 @@ public final class MemberView implements PartitionView {
         @Override
         public boolean isSourceResponsive() {
             return store.getCommitted().getStream(index).getState() != StreamState.ACTIVE
-                    || clock.monotonicNanos() - scheduler.getNetworkLagNanos() < activityExpiryNanos;
+                    || clock.monotonicNanos() - scheduler.getNetworkLagNanos() < getInput().activityExpiryNanos;
         }
     }
 }

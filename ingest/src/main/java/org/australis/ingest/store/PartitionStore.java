@@ -307,7 +307,7 @@ public final class PartitionStore {
 
     /** Closes the files. No further callback runs. */
     public void close() {
-        view.resetListeners();
+        view.discardObservers();
         checkpoints.close();
         trimmedDigests.close();
         log.close();

@@ -20,6 +20,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.ViewReads;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.LogScrubber;
@@ -65,9 +66,9 @@ class LongLogTest {
 
         assertThat(view.findReadableTime(0)).isZero();
         assertThat(view.findStepEnd(0, END, Integer.MAX_VALUE)).isEqualTo(lostFrom);
-        assertThat(view.read(0, lostFrom).rowCount()).isEqualTo(lostFrom * 100);
+        assertThat(ViewReads.readRows(view, 0, lostFrom).rowCount()).isEqualTo(lostFrom * 100);
         assertThat(view.findReadableTime(lostFrom)).isGreaterThan(lostFrom).isEqualTo(view.getRetainedFrom());
-        assertThatThrownBy(() -> view.read(0, lostFrom + 1)).isInstanceOf(AustralisException.class);
+        assertThatThrownBy(() -> ViewReads.readRows(view, 0, lostFrom + 1)).isInstanceOf(AustralisException.class);
     }
 
     @Test

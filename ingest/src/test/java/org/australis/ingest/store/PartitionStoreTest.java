@@ -22,6 +22,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.ViewReads;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.testkit.SimulatedProcess;
@@ -50,20 +51,21 @@ class PartitionStoreTest {
                 null,
                 PartitionView.NO_ORIGIN);
         store.commit(1);
-        store.getView().addListener(new RecordingListener());
+        store.getView().addObserver(new RecordingObserver());
     }
 
     @Test
     void readsEachRowOnceWhileOffersAndTheLogOverlap() {
         store.offer(createSegment(10, 30, 15, 25), getNow());
-        Batch cached = store.getView().read(0, 20);
+        Batch cached = ViewReads.readRows(store.getView(), 0, 20);
         store.append(createSegment(20, 40, 25, 35), null, getNow());
         store.offer(createSegment(0, 50, 5, 15, 25, 35, 45), getNow());
 
         assertThat(listTimes(cached)).containsExactly(15);
-        assertThat(listTimes(store.getView().read(0, 20))).containsExactly(5, 15);
-        assertThat(listTimes(store.getView().read(BEGINNING, END))).containsExactly(5, 15, 25, 35, 45);
-        assertThat(store.getView().read(0, 20)).isSameAs(store.getView().read(0, 20));
+        assertThat(listTimes(ViewReads.readRows(store.getView(), 0, 20))).containsExactly(5, 15);
+        assertThat(listTimes(ViewReads.readRows(store.getView(), BEGINNING, END)))
+                .containsExactly(5, 15, 25, 35, 45);
+
         assertThat(events).containsExactly("live 10-30", "live 30-40", "live 0-10", "live 40-50");
     }
 
@@ -73,7 +75,8 @@ class PartitionStoreTest {
         store.append(createSegment(0, 10, 6), null, getNow());
 
         assertThat(events).containsExactly("live 0-10", "reset");
-        assertThat(listTimes(store.getView().read(BEGINNING, END))).containsExactly(6);
+        assertThat(listTimes(ViewReads.readRows(store.getView(), BEGINNING, END)))
+                .containsExactly(6);
     }
 
     @Test
@@ -81,20 +84,21 @@ class PartitionStoreTest {
         store.append(createSegment(0, 10, 5), null, getNow());
         store.truncateAfter(1);
 
-        assertThat(listTimes(store.getView().read(BEGINNING, END))).containsExactly(5);
+        assertThat(listTimes(ViewReads.readRows(store.getView(), BEGINNING, END)))
+                .containsExactly(5);
         assertThat(store.getLogged().getStream(0).getCoverage().getFrontier()).isZero();
         assertThat(events).containsExactly("live 0-10");
     }
 
     @Test
-    void reportsTheEndOfAClosingSegmentWithoutAnOriginAndReplaysRecentArrivals() {
+    void reportsOnlyTheRowsOfAClosingSegmentAndReplaysRecentArrivals() {
         store.append(createSegment(0, 10), null, getNow());
         world.runFor(6 * SECOND);
         store.append(createSegment(10, END, 15), null, getNow());
-        assertThat(events).containsExactly("live 0-10", "live 10-16", "backlog 16-" + END);
+        assertThat(events).containsExactly("live 0-10", "live 10-16");
 
         events.clear();
-        store.getView().addListener(new RecordingListener());
+        store.getView().addObserver(new RecordingObserver());
         assertThat(events).containsExactly("live 10-16");
     }
 
@@ -165,7 +169,7 @@ class PartitionStoreTest {
             store = new PartitionStore(process.start(), "copy", TABLE, 64 << 10);
 
             assertThat(store.getLog().getLastIndex()).isGreaterThanOrEqualTo(syncedIndex);
-            assertThat(store.getView().read(BEGINNING, END).rowCount())
+            assertThat(ViewReads.readRows(store.getView(), BEGINNING, END).rowCount())
                     .isEqualTo((store.getLog().getLastIndex() - 1) * 1000);
         }
     }
@@ -177,11 +181,13 @@ class PartitionStoreTest {
         for (long from = start; from < END; from = ends.getLast()) {
             ends.add(store.getView().findStepEnd(from, END, maxRowCount));
             assertThat(ends.getLast()).isGreaterThan(from);
-            int stepRowCount = store.getView().read(from, ends.getLast()).rowCount();
+            int stepRowCount =
+                    ViewReads.readRows(store.getView(), from, ends.getLast()).rowCount();
             assertThat(stepRowCount).isLessThanOrEqualTo(maxRowCount * 11 / 10);
             rowCount += stepRowCount;
         }
-        assertThat(rowCount).isEqualTo(store.getView().read(start, END).rowCount());
+        assertThat(rowCount)
+                .isEqualTo(ViewReads.readRows(store.getView(), start, END).rowCount());
         return ends;
     }
 
@@ -199,17 +205,19 @@ class PartitionStoreTest {
         return Arrays.stream(rows.times(), 0, rows.rowCount()).sorted().toArray();
     }
 
-    private final class RecordingListener implements PartitionView.Listener {
+    private final class RecordingObserver implements PartitionView.Observer {
         @Override
-        public void onReceive(int[] streamIndexes, long from, long to, long originNanos) {
-            events.add((originNanos == PartitionView.NO_ORIGIN ? "backlog " : "live ") + from + "-" + to);
+        public void onArrival(PartitionView.LiveArrival arrival) {
+            long from = arrival.span().from();
+            long to = arrival.span().to();
+            events.add("live " + from + "-" + to);
         }
 
         @Override
         public void onCommit() {}
 
         @Override
-        public void onReset() {
+        public void onDiscard() {
             events.add("reset");
         }
     }

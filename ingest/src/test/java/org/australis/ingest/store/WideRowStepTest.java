@@ -21,6 +21,7 @@ import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.ViewReads;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.testkit.SimulatedWorld;
@@ -56,8 +57,9 @@ class WideRowStepTest {
         }
         store.commit(store.getLog().getLastIndex());
 
-        assertThatThrownBy(() -> store.getView().read(0, 1)).hasMessageContaining("memory quota of 33554432");
-        assertThatThrownBy(() -> world.await(store.getView().readBacklog(0, 1, new BitSet()), 60 * Timestamps.SECOND)
+        assertThatThrownBy(() -> ViewReads.readRows(store.getView(), 0, 1))
+                .hasMessageContaining("memory quota of 33554432");
+        assertThatThrownBy(() -> world.await(ViewReads.readCommittedRows(store.getView(), 0, 1), 60 * Timestamps.SECOND)
                         .get())
                 .hasMessageContaining("memory quota of 33554432");
     }
@@ -73,7 +75,8 @@ class WideRowStepTest {
         }
         store.commit(store.getLog().getLastIndex());
 
-        Supplier<Batch> decoder = world.await(store.getView().readBacklog(3, 4, new BitSet()), 60 * Timestamps.SECOND);
+        Supplier<Batch> decoder =
+                world.await(ViewReads.readCommittedRows(store.getView(), 3, 4), 60 * Timestamps.SECOND);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         Batch rows = decoder.get();
@@ -108,10 +111,11 @@ class WideRowStepTest {
                     PartitionView.NO_ORIGIN);
         }
 
+        store.commit(store.getLog().getLastIndex());
         int readRowCount = 0;
         for (long from = 0, to; from < rowCount; from = to) {
             to = store.getView().findStepEnd(from, rowCount, Capacities.DEFAULT.stepRowCount());
-            Batch rows = store.getView().read(from, to);
+            Batch rows = ViewReads.readRows(store.getView(), from, to);
             assertThat(rows.estimateBytes()).isLessThan(5 << 20);
             readRowCount += rows.rowCount();
         }

@@ -11,7 +11,7 @@ import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.StreamGroup;
 import org.australis.ingest.PartitionView;
 
-/** Groups the streams of a partition by their state. This is the only pass over single streams in a tick. */
+/** Groups the streams of a partition by their state.  */
 final class ProgressReader {
     private record GroupState(long committedFrontier, StreamGroup.Activity activity, List<Span> uncommittedSpans) {}
 
@@ -31,7 +31,8 @@ final class ProgressReader {
         Map<GroupState, GroupBuilder> builders = new LinkedHashMap<>();
         int index = 0;
         GroupBuilder builder = null;
-        for (PartitionView.StreamView stream : view.getStreams()) {
+        while (index < view.getStreams().size()) {
+            PartitionView.StreamView stream = view.getStreams().get(index);
             long frontier = stream.getCommittedFrontier();
             StreamGroup.Activity activity = findActivity(stream);
             List<Span> spans = stream.getLiveFrontier() > frontier ? stream.listUncommittedSpans() : List.of();
@@ -42,7 +43,9 @@ final class ProgressReader {
                     || !spans.equals(builder.state.uncommittedSpans())) {
                 builder = builders.computeIfAbsent(new GroupState(frontier, activity, spans), GroupBuilder::new);
             }
-            builder.streams.set(index++);
+            int end = view.findEqualStreamsEnd(index);
+            builder.streams.set(index, end);
+            index = end;
             builder.rowsEnd = Math.max(builder.rowsEnd, stream.getRowsEnd());
         }
         List<StreamGroup> groups = new ArrayList<>();
