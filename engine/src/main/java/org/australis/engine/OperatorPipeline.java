@@ -54,7 +54,7 @@ final class OperatorPipeline implements Pipeline {
     private final List<Batch> pendingOutput = new ArrayList<>();
     private long pendingOutputBytes;
     private long lastBoundary;
-    private long sharedBytes;
+    
     /** The state before the current step. A fork of state that met the quota can be larger, and no shorter step would help. */
     private long initialStateBytes;
 
@@ -129,8 +129,7 @@ final class OperatorPipeline implements Pipeline {
         if (!batch.isEmpty() && port < graph.consumersByPort().size()) {
             acquireOperators();
             hasAcceptedRows = true;
-            // New rows and their indexes replace shared ones.
-            sharedBytes -= sharedBytes > 0 ? 2 * batch.estimateBytes() : 0;
+            
             Batch rows = batch;
             if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
                 rows = reader.takeRows(batch);
@@ -308,7 +307,7 @@ final class OperatorPipeline implements Pipeline {
         holderCount = count;
         OperatorPipeline copy = new OperatorPipeline(graph, operators, lastBoundary);
         copy.holderCount = count;
-        copy.sharedBytes = estimateStateBytes() - estimateForkBytes();
+        
         return copy;
     }
 
@@ -322,10 +321,7 @@ final class OperatorPipeline implements Pipeline {
         return new StateFootprint(operators);
     }
 
-    @Override
-    public long estimateSharedBytes() {
-        return Math.clamp(sharedBytes, 0, estimateStateBytes());
-    }
+
 
     @Override
     public void writeCheckpoint(WireWriter writer) {

@@ -59,10 +59,7 @@ public interface Pipeline {
     /** Call it only between {@link #advance} and the next {@link #accept}. */
     StateFootprint measureFootprint();
 
-    /** Returns the part of the state that this fork still shares with its origin. */
-    default long estimateSharedBytes() {
-        return 0;
-    }
+
 
     /** Returns how many expression evaluations failed and yielded NULL. */
     long getErrorCount();

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.step.LaneMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,11 +150,8 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         return super.close();
     }
 
-    @Override
-    public long getTentativeBytes() {
-        return member.countStateBytes()
-                + trees.stream().mapToLong(ScanLanes::countStateBytes).sum();
-    }
+@Override
+public LaneMemory.Usage measureTentativeState() {return new LaneMemory.Usage(member.countStateBytes() + trees.stream().mapToLong(ScanLanes::countStateBytes).sum(), 0, 0);}
 
     @Override
     public void discardTentativeState() {

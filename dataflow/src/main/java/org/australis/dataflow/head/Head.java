@@ -220,30 +220,19 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
         return state;
     }
 
-    @Override
-    public boolean isScan() {
-        return false;
-    }
+
 
     @Override
     public long getStableBytes() {
         return getStableState().getStateBytes();
     }
 
-    @Override
-    public long getTentativeBytes() {
-        return states.countTentativeBytes();
-    }
+@Override
+public LaneMemory.Usage measureTentativeState() {return states.measureMemory();}
 
-    @Override
-    public long getSnapshotBytes() {
-        return states.countSnapshotBytes();
-    }
 
-    @Override
-    public long getTrailingBytes() {
-        return states.estimateTrailingBytes();
-    }
+
+
 
     @Override
     public void discardTrailingLane() {
@@ -254,16 +243,13 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
     public void discardTentativeState() {
         LOG.warn(
                 "Discarding {} bytes of tentative state of {}: the node lacks memory",
-                getTentativeBytes(),
+                measureTentativeState().countBytes(),
                 identity.fragment());
         lanes.suspendForks(lanes.getForemostLane().getFrontier());
         states.discardTentativeLanes();
     }
 
-    @Override
-    public void failFragment(AustralisException error) {
-        output.onFailure(error);
-    }
+
 
     void runTick() {
         driver.updateLanes();

@@ -1,5 +1,7 @@
 package org.australis.dataflow.head;
 
+import org.australis.engine.StateFootprint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -99,7 +101,14 @@ final class LaneOperators {
         return scans.stream().mapToLong(scan -> scan.getCursor()).reduce(stage.getCursor(), Math::min);
     }
 
-    long measureStage(ToLongFunction<Pipeline> measure) {
+    List<StateFootprint> measureFootprints() {
+List<StateFootprint> footprints = new ArrayList<>(1 + scans.size());
+stage.collectFootprint(footprints);
+for (BufferedPipeline scan : scans) {scan.collectFootprint(footprints);}
+return footprints;
+}
+
+long measureStage(ToLongFunction<Pipeline> measure) {
         return stage.measurePipeline(measure);
     }
 

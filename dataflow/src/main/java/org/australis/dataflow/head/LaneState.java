@@ -1,5 +1,7 @@
 package org.australis.dataflow.head;
 
+import org.australis.engine.StateFootprint;
+import java.util.List;
 import java.util.Objects;
 import org.australis.dataflow.stage.StableState;
 import org.australis.engine.Pipeline;
@@ -21,7 +23,8 @@ final class LaneState implements StableState {
     private @Nullable LaneStep step;
     private long stageCursor;
     private long stateBytes;
-    private long exclusiveBytes;
+    private List<StateFootprint> footprints = List.of();
+private long reservedBytes;
     private long errorCount;
 
     LaneState(Lane lane, LaneOperators operators, long errorCount) {
@@ -125,15 +128,16 @@ final class LaneState implements StableState {
         stageCursor = current.getStageCursor();
         stateBytes =
                 current.measureStage(Pipeline::estimateStateBytes) + current.measureScans(Pipeline::estimateStateBytes);
-        exclusiveBytes = stateBytes
-                - current.measureStage(Pipeline::estimateSharedBytes)
-                - current.measureScans(Pipeline::estimateSharedBytes);
+        footprints = current.measureFootprints();
     }
 
-    /** Returns the size of the state that the lane does not share with its parent. */
-    long getExclusiveBytes() {
-        return exclusiveBytes;
-    }
+
+List<StateFootprint> getFootprints() {return footprints;}
+
+/** Returns the memory that the lane was expected to add to its head's when it was forked. */
+long getReservedBytes() {return reservedBytes;}
+
+void setReservedBytes(long byteCount) {reservedBytes = byteCount;}
 
     @Override
     public long getCursor() {
@@ -169,6 +173,6 @@ final class LaneState implements StableState {
     public void discard() {
         operators = null;
         stateBytes = 0;
-        exclusiveBytes = 0;
+        footprints = List.of();
     }
 }

@@ -1,5 +1,8 @@
 package org.australis.dataflow.head;
 
+import org.australis.engine.StateFootprint;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -50,31 +53,20 @@ final class LaneStates implements LaneSet.Listener {
         return getState(lanes.getStableLane());
     }
 
-    long countTentativeBytes() {
-        return statesByLane.values().stream()
-                        .mapToLong(LaneState::getExclusiveBytes)
-                        .sum()
-                - getStableState().getExclusiveBytes();
-    }
+    /** Counts the parts that lanes share once, for the most important of them. */
+LaneMemory.Usage measureMemory() {
+ if (statesByLane.size() == 1) {return LaneMemory.Usage.NONE;}
+ List<StateFootprint> footprints = new ArrayList<>();
+ List<Lane> allLanes = lanes.getLanes();
+ List<Lane> trailingLanes = allLanes.subList(1, allLanes.size() - 1);
+ long stableEnd = accumulateBytes(footprints, List.of(allLanes.getFirst()));
+ long foremostEnd = accumulateBytes(footprints, List.of(allLanes.getLast()));
+ long trailingEnd = accumulateBytes(footprints, trailingLanes);
+ long reservedBytes = trailingLanes.stream().mapToLong(lane -> getState(lane).getReservedBytes()).sum();
+ return new LaneMemory.Usage(foremostEnd - stableEnd, Math.max(reservedBytes, trailingEnd - foremostEnd), accumulateBytes(footprints, lanes.getSnapshots()) - trailingEnd);
+}
 
-    /** A lane that has just started from empty state counts with the size of the foremost one. */
-    long estimateTrailingBytes() {
-        long minBytes = getState(lanes.getForemostLane()).getStateBytes();
-        long byteCount = 0;
-        for (int index = 1; index < lanes.getLanes().size() - 1; index++) {
-            byteCount +=
-                    Math.max(minBytes, getState(lanes.getLanes().get(index)).getStateBytes());
-        }
-        return byteCount;
-    }
-
-    long countSnapshotBytes() {
-        return lanes.getSnapshots().stream()
-                .mapToLong(lane -> getState(lane).getStateBytes())
-                .sum();
-    }
-
-    /** Continues the stable lane from a later {@code state}, which belongs to {@code program}. The lanes ahead of it stay. */
+/** Continues the stable lane from a later {@code state}, which belongs to {@code program}. The lanes ahead of it stay. */
     void replaceStableState(HeadProgram program, StableState state) {
         getStableState().endStep();
         LaneOperators operators = createOperators(program, state);
@@ -112,30 +104,29 @@ final class LaneStates implements LaneSet.Listener {
     @Override
     public boolean tryFork(Lane parent, Lane child, Fork fork) {
         LaneState parentState = getState(parent);
-        if (child.getFrontier() < lanes.getForemostLane().getFrontier()
-                && !memory.hasCapacityForTrailingLane(
-                        getState(lanes.getForemostLane()).getStateBytes())) {
-            return false;
-        }
-        LaneOperators operators = fork.startsEmpty()
-                ? LaneOperators.createEmpty(parentState.getProgram(), fork.outputFrom(), fork.start())
-                : tryForkOperators(parentState, fork);
-        if (operators != null) {
-            LOG.trace("{} forks {} from {}", parentState.getProgram().getStage().name(), child, parent);
-            statesByLane.put(
-                    child,
-                    parent.equals(lanes.getStableLane())
-                            ? parentState.createFirstChild(child, operators)
-                            : parentState.createChild(child, operators));
-            hooks.onFork(fork.startsEmpty() ? null : parent, getState(child));
-        }
-        return operators != null;
+        if (!fork.startsEmpty() && (parentState.isStepStarted() || executor.isRunning(parentState))) {return false;}
+long byteCount = fork.startsEmpty() ? getState(lanes.getForemostLane()).getStateBytes() : estimateForkBytes(parentState);
+if (child.getFrontier() < lanes.getForemostLane().getFrontier()) {
+ if (!memory.tryReserveTrailingLane(byteCount)) {return false;}
+} else if (!fork.startsEmpty() && !memory.tryReserveForemostLane(byteCount)) {
+ // A lane that does not fit counts as one that has failed.
+ LOG.warn("Suspending tentative output of {}: the node lacks memory for a copy of its state", parentState.getProgram().getStage().name());
+ lanes.suspendForks(Math.max(fork.dueEnd(), fork.start() + 1));
+ return false;
+}
+LOG.trace("{} forks {} from {}", parentState.getProgram().getStage().name(), child, parent);
+LaneOperators operators = fork.startsEmpty() ? LaneOperators.createEmpty(parentState.getProgram(), fork.outputFrom(), fork.start()) : parentState.getOperators().createFork();
+LaneState childState = parent.equals(lanes.getStableLane()) ? parentState.createFirstChild(child, operators) : parentState.createChild(child, operators);
+childState.setReservedBytes(byteCount);
+statesByLane.put(child, childState);
+hooks.onFork(fork.startsEmpty() ? null : parent, childState);
+return true;
     }
 
     @Override
     public boolean trySnapshot(Lane lane, Lane snapshot) {
         LaneState state = getState(lane);
-        if (executor.isRunning(state) || !memory.hasCapacityForSnapshot(state.getStateBytes())) {
+        if (executor.isRunning(state) || !memory.tryReserveSnapshot(estimateForkBytes(state))) {
             return false;
         }
         statesByLane.put(
@@ -153,22 +144,15 @@ final class LaneStates implements LaneSet.Listener {
         hooks.onDiscard(lane);
     }
 
-    /** A lane that does not fit counts as one that has failed. */
-    private @Nullable LaneOperators tryForkOperators(LaneState parent, Fork fork) {
-        if (parent.isStepStarted() || executor.isRunning(parent)) {
-            return null;
-        }
-        LaneOperators operators = parent.getOperators();
-        if (memory.hasCapacityForLane(operators.measureStage(Pipeline::estimateForkBytes)
-                + operators.measureScans(Pipeline::estimateForkBytes))) {
-            return operators.createFork();
-        }
-        LOG.warn(
-                "Suspending tentative output of {}: the node lacks memory for a copy of its state",
-                parent.getProgram().getStage().name());
-        lanes.suspendForks(Math.max(fork.dueEnd(), fork.start() + 1));
-        return null;
-    }
+/** Adds those of {@code addedLanes} to {@code footprints}, and returns the size of all. */
+private long accumulateBytes(List<StateFootprint> footprints, List<Lane> addedLanes) {
+ addedLanes.forEach(lane -> footprints.addAll(getState(lane).getFootprints()));
+ return StateFootprint.countBytes(footprints);
+}
+
+private static long estimateForkBytes(LaneState state) {
+ return state.getOperators().measureStage(Pipeline::estimateForkBytes) + state.getOperators().measureScans(Pipeline::estimateForkBytes);
+}
 
     private static LaneOperators createOperators(HeadProgram program, StableState state) {
         return state instanceof LaneState root && !program.runsStage()

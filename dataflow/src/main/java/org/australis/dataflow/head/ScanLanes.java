@@ -112,7 +112,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     }
 
     long countStateBytes() {
-        return isClosed ? 0 : driver.getStates().countTentativeBytes();
+        return isClosed ? 0 : driver.getStates().measureMemory().countBytes();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.australis.dataflow.stage;
 
+import org.australis.engine.StateFootprint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -42,7 +43,9 @@ public final class BufferedPipeline {
         return pipeline == null ? 0 : measure.applyAsLong(pipeline);
     }
 
-    /** Requires that all input has been consumed. */
+    public void collectFootprint(List<StateFootprint> footprints) {if (pipeline != null) {footprints.add(pipeline.measureFootprint());}}
+
+/** Requires that all input has been consumed. */
     public BufferedPipeline createFork() {
         return new BufferedPipeline(program, pipeline == null ? null : pipeline.fork(), cursor);
     }

@@ -1,48 +1,46 @@
 package org.australis.dataflow.step;
 
+import java.util.function.ToLongFunction;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.function.ToLongFunction;
-import org.australis.core.AustralisException;
+import java.util.Map;
+import java.util.LinkedHashMap;
 
 /**
- * Bounds the state of all lanes of a node's scans and stage replicas. Stable state is needed for the record. Tentative lanes,
- * revisions and snapshots hold copies of it, which get the remaining memory.
+ * Bounds the state of all lanes of a node. Stable state is needed for the record. Tentative lanes and snapshots get the remaining
+ * memory. They reserve it when they are forked, and {@link #enforceQuota} replaces the reservations by measurements.
  */
 public final class LaneMemory {
-    /** The lanes of one fragment. */
-    public interface Holder {
-        /** The stable state of the other fragments has a lower quota of its own. */
-        boolean isScan();
+    /** The memory of a fragment beyond its stable state: that of its foremost lane, of the lanes behind that, and of its snapshots. */
+    public record Usage(long foremostBytes, long trailingBytes, long snapshotBytes) {
+        public static final Usage NONE = new Usage(0, 0, 0);
 
-        long getStableBytes();
-
-        /** Returns the memory of the other lanes, which includes {@link #getSnapshotBytes}. */
-        long getTentativeBytes();
-
-        long getSnapshotBytes();
-
-        /** Returns the memory that the tentative lanes behind the foremost one have or will soon have. */
-        default long getTrailingBytes() {
-            return 0;
+        public long countBytes() {
+            return foremostBytes + trailingBytes + snapshotBytes;
         }
 
-        /** Frees a part of {@link #getTrailingBytes}. */
-        default void discardTrailingLane() {}
-
-        /** Frees {@link #getTentativeBytes}. */
-        void discardTentativeState();
-
-        /** Stops the fragment, which removes it from the holders. */
-        void failFragment(AustralisException error);
+        Usage add(Usage other) {
+            return new Usage(foremostBytes + other.foremostBytes, trailingBytes + other.trailingBytes, snapshotBytes + other.snapshotBytes);
+        }
     }
 
-    private final Set<Holder> holders = new LinkedHashSet<>();
+    /** The lanes of one fragment. */
+    public interface Holder {
+        long getStableBytes();
+
+        Usage measureTentativeState();
+
+        /** Frees a part of {@link Usage#trailingBytes}. */
+        void discardTrailingLane();
+
+        void discardTentativeState();
+    }
+
+    private final Map<Holder, Usage> usageByHolder = new LinkedHashMap<>();
     private final long quotaBytes;
     private final long snapshotQuotaBytes;
     private final long trailingQuotaBytes;
+    private Usage totalUsage = Usage.NONE;
 
     LaneMemory(long heapBytes) {
         quotaBytes = heapBytes * 7 / 16;
@@ -50,63 +48,65 @@ public final class LaneMemory {
         trailingQuotaBytes = heapBytes / 8;
     }
 
-    /** Stops the largest scans while stable state alone exceeds the quota, and then discards the largest tentative states. */
+    /** Discards the largest trailing lanes and then the largest tentative states, until the rest fits. Call it periodically. */
     public void enforceQuota() {
-        ToLongFunction<Holder> scanBytes = holder -> holder.isScan() ? holder.getStableBytes() : 0;
-        while (sumBytes(Holder::getStableBytes) > quotaBytes && sumBytes(scanBytes) > 0) {
-            Holder largest = findLargest(scanBytes);
-            largest.failFragment(new AustralisException(
-                    AustralisException.Code.LIMIT_EXCEEDED,
-                    "its state of " + largest.getStableBytes()
-                            + " bytes is the largest of the scans on a node whose scans and fragments hold "
-                            + sumBytes(Holder::getStableBytes) + " bytes, which exceeds their memory quota of "
-                            + quotaBytes + " bytes"));
+        measureHolders();
+        // Lanes that have grown since their admission get some tolerance, because they end soon.
+        while (totalUsage.trailingBytes() > (computeFreeBytes() < 0 ? 0 : trailingQuotaBytes * 3 / 2)) {
+            findLargest(Usage::trailingBytes).getKey().discardTrailingLane();
+            measureHolders();
         }
-        while (sumBytes(Holder::getTrailingBytes) > (computeFreeBytes() < 0 ? 0 : trailingQuotaBytes * 3 / 2)) {
-            findLargest(Holder::getTrailingBytes).discardTrailingLane();
-        }
-        while (computeFreeBytes() < 0 && sumBytes(Holder::getTentativeBytes) > 0) {
-            findLargest(Holder::getTentativeBytes).discardTentativeState();
+        while (computeFreeBytes() < 0 && totalUsage.countBytes() > 0) {
+            findLargest(Usage::countBytes).getKey().discardTentativeState();
+            measureHolders();
         }
     }
 
     public long countStableBytes() {
-        return sumBytes(Holder::getStableBytes);
+        return usageByHolder.keySet().stream().mapToLong(Holder::getStableBytes).sum();
     }
 
     public void addHolder(Holder holder) {
-        holders.add(holder);
+        usageByHolder.put(holder, Usage.NONE);
     }
 
     public void removeHolder(Holder holder) {
-        holders.remove(holder);
+        usageByHolder.remove(holder);
     }
 
     /** A lane that is much smaller than the largest is always admitted, so that large queries do not stall small ones. */
-    public boolean hasCapacityForLane(long byteCount) {
-        return byteCount <= computeFreeBytes()
-                || byteCount <= findLargest(Holder::getTentativeBytes).getTentativeBytes() / 8;
+    public boolean tryReserveForemostLane(long byteCount) {
+        if (byteCount > computeFreeBytes()) {
+            measureHolders();
+        }
+        return reserveIf(byteCount <= computeFreeBytes() || byteCount <= findLargest(Usage::countBytes).getValue().countBytes() / 8, new Usage(byteCount, 0, 0));
     }
 
-    /** A healing gives every query of a node trailing lanes at once. They only improve on earlier output, so they get little memory. */
-    public boolean hasCapacityForTrailingLane(long byteCount) {
-        return byteCount <= Math.min(computeFreeBytes(), trailingQuotaBytes - sumBytes(Holder::getTrailingBytes));
+    /** A healing gives every query of a node a trailing lane at once. Those that do not fit wait for the others to end. */
+    public boolean tryReserveTrailingLane(long byteCount) {
+        return reserveIf(byteCount <= trailingQuotaBytes - totalUsage.trailingBytes() && byteCount <= computeFreeBytes(), new Usage(0, byteCount, 0));
     }
 
     /** Snapshots only save time, so they get little memory. */
-    public boolean hasCapacityForSnapshot(long byteCount) {
-        return byteCount <= Math.min(computeFreeBytes(), snapshotQuotaBytes - sumBytes(Holder::getSnapshotBytes));
+    public boolean tryReserveSnapshot(long byteCount) {
+        return reserveIf(byteCount <= snapshotQuotaBytes - totalUsage.snapshotBytes() && byteCount <= computeFreeBytes(), new Usage(0, 0, byteCount));
+    }
+
+    private boolean reserveIf(boolean hasCapacity, Usage usage) {
+        totalUsage = hasCapacity ? totalUsage.add(usage) : totalUsage;
+        return hasCapacity;
+    }
+
+    private void measureHolders() {
+        usageByHolder.replaceAll((holder, _) -> holder.measureTentativeState());
+        totalUsage = usageByHolder.values().stream().reduce(Usage.NONE, Usage::add);
     }
 
     private long computeFreeBytes() {
-        return quotaBytes - sumBytes(Holder::getStableBytes) - sumBytes(Holder::getTentativeBytes);
+        return quotaBytes - countStableBytes() - totalUsage.countBytes();
     }
 
-    private long sumBytes(ToLongFunction<Holder> measure) {
-        return holders.stream().mapToLong(measure).sum();
-    }
-
-    private Holder findLargest(ToLongFunction<Holder> measure) {
-        return Collections.max(holders, Comparator.comparingLong(measure));
+    private Map.Entry<Holder, Usage> findLargest(ToLongFunction<Usage> measure) {
+        return Collections.max(usageByHolder.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(measure)));
     }
 }
