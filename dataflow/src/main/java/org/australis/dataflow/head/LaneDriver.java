@@ -151,7 +151,7 @@ final class LaneDriver implements StepExecutor.Listener {
                         advanceLane(lane);
                     }
                 }
-                if (isClosed || !lanes.tryForkLane(now, isFullUpdate)) {
+                if (isClosed || !lanes.tryForkLane(now, isFullUpdate)) {policy.recordUpdate();
                     return;
                 }
             }

@@ -140,6 +140,7 @@ final class LaneSet {
     void recordDeadline(BitSet streams, long from, long to) {
         overdueFrontier = Math.max(overdueFrontier, to);
         long start = Math.max(from, getStableLane().getFrontier());
+if (readInput.hasRunWith(streams, start, to)) {return;}
         for (StreamSpans.Run run : readInput.listRuns(start, to)) {
             overdueInput.addSpan(streams, start, run.from());
             overdueInput.addSpan(StreamSets.computeDifference(streams, run.streams()), run.from(), run.to());

@@ -23,6 +23,11 @@ final class StepPolicy {
     private final long fullUpdateIntervalNanos;
     private final CatchUpMonitor catchUp;
     private boolean catchesUpInOrder;
+private boolean isForemostLaneIdle = true;
+
+/** When the foremost lane last had no step. */
+private long foremostIdleNanos;
+
     private long nextFullUpdateNanos = Long.MIN_VALUE;
 
     /** Only steps that reach a time of {@code outputGrid} can have rows. */
@@ -47,7 +52,7 @@ final class StepPolicy {
      * rows are not fetched at once, because another member may announce them before the usual one has sent them.
      */
     long findStartNanos(Lane lane, StepPlan plan) {
-        if (!lane.equals(lanes.getForemostLane()) && isForemostLaneLate()) {
+        if (!lane.equals(lanes.getForemostLane()) && isForemostLaneStarved()) {
             // A thread of low priority still takes a share of the cores, so a replay slows to one step per deadline.
             return lane.getLastStepNanos() + timeline.getDeadlineNanos();
         }
@@ -69,7 +74,7 @@ final class StepPolicy {
         }
         return catchesUpInOrder
                 || (!lane.equals(lanes.getForemostLane())
-                        && (isForemostLaneLate()
+                        && (isForemostLaneStarved()
                                 || (lane.getCursor() < committedFrontier
                                         && findPriority(lane).isBacklog())));
     }
@@ -95,7 +100,18 @@ final class StepPolicy {
         return catchesUpInOrder || isForemostLaneLate();
     }
 
-    /** Returns whether the foremost lane has input beyond half of its deadline, and waits only for processing time. */
+    /** Call it after the lanes have had the chance to begin a step. */
+void recordUpdate() {
+ foremostIdleNanos = isForemostLaneIdle ? clock.monotonicNanos() : foremostIdleNanos;
+ isForemostLaneIdle = lanes.getForemostLane().isBetweenSteps();
+}
+
+/** A lane that has just waited for late input is late too, but needs no processing time of the others. */
+private boolean isForemostLaneStarved() {
+ return !isForemostLaneIdle && clock.monotonicNanos() - foremostIdleNanos > timeline.getDeadlineNanos() / 4 && isForemostLaneLate();
+}
+
+/** Returns whether the foremost lane has input beyond half of its deadline, and waits only for processing time. */
     private boolean isForemostLaneLate() {
         Lane lane = lanes.getForemostLane();
         long originNanos = timeline.findOrigin(lane.getFrontier());

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.input.wire.BitSets;
 import java.util.BitSet;
 
 /** Operations on sets of stream indexes. No set is modified once it is shared, so a result may be one of the arguments. */
@@ -36,6 +37,6 @@ final class StreamSets {
     }
 
     static boolean isSubset(BitSet streams, BitSet superset) {
-        return computeDifference(streams, superset).isEmpty();
+        return BitSets.isSubset(streams, superset);
     }
 }

@@ -66,29 +66,32 @@ final class InputBuffer {
                 .headMap(block.getVersion().number(), true)
                 .values()
                 .forEach(coverage -> coverage.addSpan(block.getSpan()));
-        updateSummaries(index);
+        updateSummaries(index, blocks.size());
     }
 
     void removeBlock(RowBlock block) {
         int index = blocks.indexOf(block);
         blocks.remove(index);
-        updateSummaries(index);
+        updateSummaries(index, blocks.size());
         removeCoverage(block);
     }
 
-    /** Removes and returns the blocks that end by {@code time}. */
-    List<RowBlock> removeBlocksBefore(long time) {
-        List<RowBlock> removedBlocks = blocks.stream()
-                .takeWhile(block -> block.getSpan().from() < time)
-                .filter(block -> block.getSpan().to() <= time)
-                .toList();
-        if (!removedBlocks.isEmpty()) {
-            blocks.removeIf(block -> block.getSpan().to() <= time);
-            updateSummaries(0);
-            removedBlocks.forEach(this::removeCoverage);
-        }
-        return removedBlocks;
-    }
+/** Removes and returns the blocks that end by {@code time}. */
+List<RowBlock> removeBlocksBefore(long time) {
+ List<RowBlock> removedBlocks = new ArrayList<>();
+ int end = 0;
+ for (; end < blocks.size() && blocks.get(end).getSpan().from() < time; end++) {
+  if (blocks.get(end).getSpan().to() <= time) {removedBlocks.add(blocks.get(end));}
+ }
+ if (!removedBlocks.isEmpty()) {
+  blocks.subList(0, end).removeIf(block -> block.getSpan().to() <= time);
+  // The removed blocks end before all others, so they were the maximum of no later block.
+  maxEnds.removeElements(0, removedBlocks.size());
+  updateSummaries(0, end - removedBlocks.size());
+  removedBlocks.forEach(this::removeCoverage);
+ }
+ return removedBlocks;
+}
 
     /** Records spans that have no rows on any member. */
     void addEmptySpans(List<StreamSpan> spans) {
@@ -234,12 +237,12 @@ final class InputBuffer {
         return low;
     }
 
-    private void updateSummaries(int firstIndex) {
+    private void updateSummaries(int firstIndex, int endIndex) {
         clearResults();
 
         maxEnds.size(blocks.size());
         long maxEnd = firstIndex == 0 ? Timestamps.BEGINNING : maxEnds.getLong(firstIndex - 1);
-        for (int index = firstIndex; index < blocks.size(); index++) {
+        for (int index = firstIndex; index < endIndex; index++) {
             maxEnd = Math.max(maxEnd, blocks.get(index).getSpan().to());
             maxEnds.set(index, maxEnd);
         }

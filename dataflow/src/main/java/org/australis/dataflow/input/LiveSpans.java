@@ -20,12 +20,16 @@ final class LiveSpans {
     record Entry(StreamSpan span, long originNanos, long reportNanos, List<InputSession> holders) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
-    private final StreamSpanSet reportedSpans = new StreamSpanSet();
+    
+/** The entries that {@link #takeLastSentBy} has not passed. */
+private final List<Entry> youngEntries = new ArrayList<>();
+
+private final StreamSpanSet reportedSpans = new StreamSpanSet();
 
     /** Returns the parts of {@code span} that are new. */
     List<StreamSpan> addSpan(StreamSpan span, long originNanos, long nowNanos) {
         List<StreamSpan> parts = reportedSpans.addSpan(span);
-        parts.forEach(part -> entries.add(new Entry(part, originNanos, nowNanos, new ArrayList<>(0))));
+        for (StreamSpan part : parts) {entries.add(new Entry(part, originNanos, nowNanos, new ArrayList<>(0))); youngEntries.add(entries.getLast());}
         return parts;
     }
 
@@ -41,16 +45,14 @@ final class LiveSpans {
         return List.copyOf(entries);
     }
 
-    /** Returns the largest boundary that was sent by {@code originNanos}, or {@code BEGINNING}. */
-    long findLastSentBy(long originNanos) {
-        long boundary = Timestamps.BEGINNING;
-        for (Entry entry : entries) {
-            boundary = entry.originNanos() <= originNanos
-                    ? Math.max(boundary, entry.span().to())
-                    : boundary;
-        }
-        return boundary;
-    }
+/** Returns the largest boundary that was sent by {@code originNanos} and that no earlier call has passed, or {@code BEGINNING}. */
+long takeLastSentBy(long originNanos) {
+ long boundary = Timestamps.BEGINNING;
+ for (int index = youngEntries.size() - 1; index >= 0; index--) {
+  if (youngEntries.get(index).originNanos() <= originNanos) {boundary = Math.max(boundary, youngEntries.remove(index).span().to());}
+ }
+ return boundary;
+}
 
     /**
      * Returns the streams of which the member of {@code session} lacks a span that was sent by {@code originNanos} and reported by

@@ -27,7 +27,9 @@ final class ReaderGroup implements PartitionReader.Listener {
 
     private record CoverageKey(long from, long limit, long minVersion) {}
 
-    private record LiveSpan(BitSet streams, long originNanos) {}
+    private record ReadResult(long limit, InputRows rows) {}
+
+private record LiveSpan(BitSet streams, long originNanos) {}
 
     private final Endpoint endpoint;
     private final ScanScope scope;
@@ -45,7 +47,9 @@ final class ReaderGroup implements PartitionReader.Listener {
     /** The results since the last change. */
     private final Map<CoverageKey, InputCoverage> coverages = new HashMap<>();
 
-    private final Map<ScanRead.Request, InputRows> rowsByRequest = new HashMap<>();
+    /** Later input makes no result wrong, so they are kept until the next poll. */
+private final Map<ScanRead.Request, ReadResult> readResults = new HashMap<>();
+
     private long oldestVersion = -1;
     private long stableFrontier;
     private long liveFrontier = Timestamps.BEGINNING;
@@ -129,15 +133,13 @@ final class ReaderGroup implements PartitionReader.Listener {
                 new CoverageKey(from, limit, normalizeVersion(minVersion)), this::computeCoverage);
     }
 
-    /** Returns the result of an equal read that found its rows buffered, unless the input has changed since. */
-    @Nullable
-    InputRows findRows(ScanRead.Request request) {
-        return rowsByRequest.get(request);
-    }
+/** Returns the result of a recent read that is also the longest one up to {@code limit}, or null. */
+@Nullable InputRows findRows(ScanRead.Request request, long limit) {
+ ReadResult result = readResults.get(request);
+ return result != null && (result.rows().to() == limit || result.rows().to() < Math.min(limit, result.limit())) ? result.rows() : null;
+}
 
-    void recordRows(ScanRead.Request request, InputRows rows) {
-        rowsByRequest.put(request, rows);
-    }
+void recordRows(ScanRead.Request request, long limit, InputRows rows) {readResults.put(request, new ReadResult(limit, rows));}
 
     /** Tells the scans what has changed, if that is due. */
     void reportChanges() {
@@ -182,14 +184,13 @@ final class ReaderGroup implements PartitionReader.Listener {
 
     @Override
     public void onChange() {
-        hasChanged = true;
-        clearResults();
+        hasChanged = true; coverages.clear(); oldestVersion = -1;
     }
 
     @Override
     public void clearResults() {
         coverages.clear();
-        rowsByRequest.clear();
+        readResults.clear();
         oldestVersion = -1;
     }
 

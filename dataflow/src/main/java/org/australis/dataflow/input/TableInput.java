@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * union of theirs.
  */
 final class TableInput {
+private static final int COMMIT_AGE_HEARTBEAT_COUNT = 5;
+
     /** What the scans of a {@link ReaderGroup} have in common. */
     private record GroupKey(
             BitSet streams,
@@ -39,7 +42,8 @@ final class TableInput {
     private final Map<ReaderGroup, List<TableReader>> readersByGroup = new LinkedHashMap<>();
     private final Set<TableReader> waitingReaders = new LinkedHashSet<>();
     private final Map<String, PartitionInput> partitionsByRegion = new TreeMap<>();
-    private final CoalescedTask changeReporter;
+    private final Set<String> changedRegions = new TreeSet<>();
+private final CoalescedTask changeReporter;
     private final CoalescedTask fetchStarter;
     private TableStreams table;
     private InputDemand demand;
@@ -125,8 +129,9 @@ final class TableInput {
         if (now >= releaseNanos) {
             releaseUnusedInput();
         }
-        for (PartitionInput partition : partitionsByRegion.values()) {
-            dueFrontier = Math.max(dueFrontier, partition.getLiveSpans().findLastSentBy(now - demand.overdueNanos()));
+        // A quarter of a short deadline is less than the age at which a distant region's commits usually arrive.
+long commitAgeNanos = Math.max(demand.overdueNanos(), Math.min(demand.deadlineNanos() / 2, endpoint.timeouts().heartbeatIntervalNanos() * COMMIT_AGE_HEARTBEAT_COUNT));
+for (PartitionInput partition : partitionsByRegion.values()) { dueFrontier = Math.max(dueFrontier, partition.getLiveSpans().takeLastSentBy(now - commitAgeNanos));
         }
         Map<PartitionInput, Long> neededFrom = findMinimums(TableReader::getNeededFrom);
         partitionsByRegion
@@ -144,7 +149,7 @@ final class TableInput {
                 table,
                 demand,
                 resources.memory(),
-                changeReporter::scheduleRun);
+                () -> {changedRegions.add(region); changeReporter.scheduleRun();});
         endpoint.scheduler()
                 .execute(() -> partition.poll(endpoint.monotonicNanos(), Timestamps.BEGINNING, dueFrontier));
         return partition;
@@ -236,14 +241,11 @@ final class TableInput {
             }
         }
         readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
-        startFetches();
-    }
+for (String region : changedRegions) {PartitionInput partition = partitionsByRegion.get(region); if (partition != null) {startFetches(partition);}}
+changedRegions.clear();
+}
 
-    private void startFetches() {
-        for (PartitionInput partition : partitionsByRegion.values()) {
-            partition
-                    .getFetches()
-                    .startFetches(demand, resources.memory().computeFetchBytes(partitionsByRegion.size()));
-        }
-    }
+private void startFetches() {partitionsByRegion.values().forEach(this::startFetches);}
+
+private void startFetches(PartitionInput partition) {partition.getFetches().startFetches(demand, resources.memory().computeFetchBytes(partitionsByRegion.size()));}
 }

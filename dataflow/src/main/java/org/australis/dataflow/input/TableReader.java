@@ -126,17 +126,16 @@ final class TableReader implements ScanReader {
             throw new IllegalArgumentException("cannot read the empty span " + new Span(from, limit));
         }
         boolean needsRows = from < scope.rowsEnd();
-        ScanRead.Request request = new ScanRead.Request(
-                from,
-                needsRows ? Math.min(limit, scope.rowsEnd()) : limit,
+        long end = needsRows ? Math.min(limit, scope.rowsEnd()) : limit;
+ScanRead.Request request = new ScanRead.Request(from,
                 needsRows ? streams : BitSets.EMPTY,
                 isCommittedOnly,
                 isBacklog,
                 maxRowCount,
                 group.normalizeVersion(minVersion));
-        InputRows rows = group.findRows(request);
+        InputRows rows = group.findRows(request, end);
         CompletableFuture<InputRows> result =
-                rows == null ? startRead(request) : CompletableFuture.completedFuture(rows);
+                rows == null ? startRead(request, end) : CompletableFuture.completedFuture(rows);
         if (hasFetched) {
             Futures.addCallbacks(result, _ -> refusals.forEach(refusal -> refusal.recordRead(from)), _ -> {});
         }
@@ -181,9 +180,9 @@ final class TableReader implements ScanReader {
         List.copyOf(pendingReads).forEach(read -> read.getResult().cancel(false));
     }
 
-    private CompletableFuture<InputRows> startRead(ScanRead.Request request) {
+    private CompletableFuture<InputRows> startRead(ScanRead.Request request, long limit) {
         ScanRead read = new ScanRead(
-                request.from(), request.limit(), request.maxRowCount(), group.getRejectedStreams(), resources);
+                request.from(), limit, request.maxRowCount(), group.getRejectedStreams(), resources);
         BlockFilter filter = new BlockFilter(minVersion, request.isCommittedOnly());
         boolean readsAllStreams = request.streams().equals(getStreams());
         for (int index = 0; index < partitions.size(); index++) {
@@ -199,7 +198,7 @@ final class TableReader implements ScanReader {
         }
         boolean isComplete = read.tryComplete();
         if (isComplete) {
-            group.recordRows(request, read.getResult().resultNow());
+            group.recordRows(request, limit, read.getResult().resultNow());
         } else {
             hasFetched = true;
             pendingReads.add(read);
