@@ -29,7 +29,11 @@ final class LaneSet {
 
     static final int MAX_TENTATIVE_LANE_COUNT = 4;
 
-    private static final int MAX_SNAPSHOT_COUNT = 3;
+    
+/** A lane can read this much event time within the slack of a bound. */
+private static final long NEAR_DISTANCE = HORIZON / 8;
+
+private static final int MAX_SNAPSHOT_COUNT = 3;
     private static final long SNAPSHOT_INTERVAL = HORIZON / (MAX_SNAPSHOT_COUNT + 1);
 
     private static final Comparator<Lane> LANE_ORDER = Comparator.comparingLong(Lane::getFrontier)
@@ -158,7 +162,7 @@ if (readInput.hasRunWith(streams, start, to)) {return;}
             long limit = Math.min(input.getStableFrontier(), warmUpEnd);
             return from < limit ? new StepPlan(from, limit, StreamSets.EMPTY, false, limit < warmUpEnd) : null;
         }
-        long planLimit = Math.min(warmUpEnd, lane.findPlanLimit(HORIZON / 8));
+        long planLimit = Math.min(warmUpEnd, lane.findPlanLimit(NEAR_DISTANCE));
         if (from < lane.getDueEnd()) {
             return planDueStep(lane, input.findCoverage(from, Math.min(lane.getDueEnd(), planLimit)));
         }
@@ -294,7 +298,7 @@ if (readInput.hasRunWith(streams, start, to)) {return;}
             if (lane.isBetweenSteps()
                     && nowNanos - lane.getLastStepNanos() > SNAPSHOT_INTERVAL
                     && !isRestoringHistory(lane)
-                    && Timestamps.subtract(lane.getFrontier(), HORIZON / 8)
+                    && Timestamps.subtract(lane.getFrontier(), NEAR_DISTANCE)
                             <= lanes.get(index - 1).getCursor()) {
                 discardLane(lane);
             }
@@ -359,7 +363,9 @@ if (readInput.hasRunWith(streams, start, to)) {return;}
         if (isForemost && dueEnd > horizonEnd && nowNanos - lastCurrentNanos > HORIZON && lookback < HORIZON) {
             return createFork(parent, dueEnd, lookback, dueEnd);
         }
-        if (!isWaitingForInput(parent)) {
+        // A lane that has backlog before the due input reads it at a low priority.
+boolean readsBacklog = !isForemost && parent.getCursor() >= parent.getDueEnd() && dueFrom > Timestamps.add(parent.getFrontier(), NEAR_DISTANCE);
+if (!readsBacklog && !isWaitingForInput(parent)) {
             long bufferedFrom =
                     parent.getState() == Lane.State.FETCHING && !isForemost ? findBufferedStart(due) : Timestamps.END;
             // A new lane that fetches at its own start would be forked there again and again.
@@ -374,7 +380,7 @@ if (readInput.hasRunWith(streams, start, to)) {return;}
 
     /** Returns the first recent time at which the {@code due} input needs no fetch, or {@code Timestamps.END}. */
     private long findBufferedStart(List<StreamSpans.Run> due) {
-        long recentFrom = Timestamps.subtract(due.getLast().to(), HORIZON / 8);
+        long recentFrom = Timestamps.subtract(due.getLast().to(), NEAR_DISTANCE);
         for (StreamSpans.Run run : due) {
             for (long time = Math.max(recentFrom, run.from()); time < run.to(); ) {
                 LaneInput.Coverage coverage = input.findCoverage(time, run.to());

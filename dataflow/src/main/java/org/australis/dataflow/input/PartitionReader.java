@@ -134,7 +134,7 @@ final class PartitionReader {
     }
 
     /**
-     * A span whose deadline has passed during an outage is backlog. The rest of what was sent in it is due a quarter of the deadline after
+     * A span whose deadline has passed during an outage is backlog. The rest of what was sent in it is due half of the deadline after
      * its end at the earliest, so that partitions which return at about the same time cause one fork.
      */
     private void passLiveSpan(StreamSpan span, long originNanos) {
@@ -147,7 +147,7 @@ final class PartitionReader {
                             ? span.streams()
                             : BitSets.intersectSets(span.streams(), streams),
                     new Span(span.from(), span.to()),
-                    Math.max(originNanos, Timestamps.add(backlogEndNanos, scope.deadlineNanos() / 4)));
+                    Math.max(originNanos, Timestamps.add(backlogEndNanos, scope.deadlineNanos() / 2)));
         }
     }
 
