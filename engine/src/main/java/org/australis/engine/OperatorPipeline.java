@@ -54,7 +54,7 @@ final class OperatorPipeline implements Pipeline {
     private final List<Batch> pendingOutput = new ArrayList<>();
     private long pendingOutputBytes;
     private long lastBoundary;
-    
+
     /** The state before the current step. A fork of state that met the quota can be larger, and no shorter step would help. */
     private long initialStateBytes;
 
@@ -129,7 +129,7 @@ final class OperatorPipeline implements Pipeline {
         if (!batch.isEmpty() && port < graph.consumersByPort().size()) {
             acquireOperators();
             hasAcceptedRows = true;
-            
+
             Batch rows = batch;
             if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
                 rows = reader.takeRows(batch);
@@ -307,7 +307,7 @@ final class OperatorPipeline implements Pipeline {
         holderCount = count;
         OperatorPipeline copy = new OperatorPipeline(graph, operators, lastBoundary);
         copy.holderCount = count;
-        
+
         return copy;
     }
 
@@ -320,8 +320,6 @@ final class OperatorPipeline implements Pipeline {
     public StateFootprint measureFootprint() {
         return new StateFootprint(operators);
     }
-
-
 
     @Override
     public void writeCheckpoint(WireWriter writer) {

@@ -59,8 +59,6 @@ public interface Pipeline {
     /** Call it only between {@link #advance} and the next {@link #accept}. */
     StateFootprint measureFootprint();
 
-
-
     /** Returns how many expression evaluations failed and yielded NULL. */
     long getErrorCount();
 }

@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import org.australis.core.config.ClusterConfig;
-import org.australis.testkit.SimulatedWorld;
-import org.australis.simulation.workload.Topology;
-import org.australis.simulation.workload.QuerySpec;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.Map;
-import org.australis.dataflow.step.WorkMeter;
-import java.util.stream.Stream;
-import org.australis.simulation.workload.QueryTemplate;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.australis.core.config.ClusterConfig;
+import org.australis.dataflow.step.WorkMeter;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
 
 /**
  * Counts the work that a healing adds to the live path of a node, which the simulation does not charge for. The regions return one after
@@ -53,7 +53,7 @@ class HealingWorkTest {
         simulation.runFor(SPLIT_NANOS / 2);
 
         long maxDelayNanos = queries.getFirst().maxDelayNanos();
-        
+
         assertThat(repeatedDurations.values())
                 .as("nanoseconds of repeated output: %s", repeatedDurations)
                 .hasSize(2 * queries.size())

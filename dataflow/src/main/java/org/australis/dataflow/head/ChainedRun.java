@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.step.LaneMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,7 @@ import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.LaneMemory;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
@@ -150,8 +150,14 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         return super.close();
     }
 
-@Override
-public LaneMemory.Usage measureTentativeState() {return new LaneMemory.Usage(member.countStateBytes() + trees.stream().mapToLong(ScanLanes::countStateBytes).sum(), 0, 0);}
+    @Override
+    public LaneMemory.Usage measureTentativeState() {
+        return new LaneMemory.Usage(
+                member.countStateBytes()
+                        + trees.stream().mapToLong(ScanLanes::countStateBytes).sum(),
+                0,
+                0);
+    }
 
     @Override
     public void discardTentativeState() {

@@ -5,7 +5,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.chain.PlanGraph;
@@ -220,19 +219,15 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
         return state;
     }
 
-
-
     @Override
     public long getStableBytes() {
         return getStableState().getStateBytes();
     }
 
-@Override
-public LaneMemory.Usage measureTentativeState() {return states.measureMemory();}
-
-
-
-
+    @Override
+    public LaneMemory.Usage measureTentativeState() {
+        return states.measureMemory();
+    }
 
     @Override
     public void discardTrailingLane() {
@@ -248,8 +243,6 @@ public LaneMemory.Usage measureTentativeState() {return states.measureMemory();}
         lanes.suspendForks(lanes.getForemostLane().getFrontier());
         states.discardTentativeLanes();
     }
-
-
 
     void runTick() {
         driver.updateLanes();

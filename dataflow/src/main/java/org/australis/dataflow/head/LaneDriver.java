@@ -151,7 +151,8 @@ final class LaneDriver implements StepExecutor.Listener {
                         advanceLane(lane);
                     }
                 }
-                if (isClosed || !lanes.tryForkLane(now, isFullUpdate)) {policy.recordUpdate();
+                if (isClosed || !lanes.tryForkLane(now, isFullUpdate)) {
+                    policy.recordUpdate();
                     return;
                 }
             }

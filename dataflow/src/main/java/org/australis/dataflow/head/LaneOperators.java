@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.engine.StateFootprint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -14,6 +13,7 @@ import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
+import org.australis.engine.StateFootprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,13 +102,15 @@ final class LaneOperators {
     }
 
     List<StateFootprint> measureFootprints() {
-List<StateFootprint> footprints = new ArrayList<>(1 + scans.size());
-stage.collectFootprint(footprints);
-for (BufferedPipeline scan : scans) {scan.collectFootprint(footprints);}
-return footprints;
-}
+        List<StateFootprint> footprints = new ArrayList<>(1 + scans.size());
+        stage.collectFootprint(footprints);
+        for (BufferedPipeline scan : scans) {
+            scan.collectFootprint(footprints);
+        }
+        return footprints;
+    }
 
-long measureStage(ToLongFunction<Pipeline> measure) {
+    long measureStage(ToLongFunction<Pipeline> measure) {
         return stage.measurePipeline(measure);
     }
 

@@ -29,11 +29,10 @@ final class LaneSet {
 
     static final int MAX_TENTATIVE_LANE_COUNT = 4;
 
-    
-/** A lane can read this much event time within the slack of a bound. */
-private static final long NEAR_DISTANCE = HORIZON / 8;
+    /** A lane can read this much event time within the slack of a bound. */
+    private static final long NEAR_DISTANCE = HORIZON / 8;
 
-private static final int MAX_SNAPSHOT_COUNT = 3;
+    private static final int MAX_SNAPSHOT_COUNT = 3;
     private static final long SNAPSHOT_INTERVAL = HORIZON / (MAX_SNAPSHOT_COUNT + 1);
 
     private static final Comparator<Lane> LANE_ORDER = Comparator.comparingLong(Lane::getFrontier)
@@ -144,7 +143,9 @@ private static final int MAX_SNAPSHOT_COUNT = 3;
     void recordDeadline(BitSet streams, long from, long to) {
         overdueFrontier = Math.max(overdueFrontier, to);
         long start = Math.max(from, getStableLane().getFrontier());
-if (readInput.hasRunWith(streams, start, to)) {return;}
+        if (readInput.hasRunWith(streams, start, to)) {
+            return;
+        }
         for (StreamSpans.Run run : readInput.listRuns(start, to)) {
             overdueInput.addSpan(streams, start, run.from());
             overdueInput.addSpan(StreamSets.computeDifference(streams, run.streams()), run.from(), run.to());
@@ -364,8 +365,10 @@ if (readInput.hasRunWith(streams, start, to)) {return;}
             return createFork(parent, dueEnd, lookback, dueEnd);
         }
         // A lane that has backlog before the due input reads it at a low priority.
-boolean readsBacklog = !isForemost && parent.getCursor() >= parent.getDueEnd() && dueFrom > Timestamps.add(parent.getFrontier(), NEAR_DISTANCE);
-if (!readsBacklog && !isWaitingForInput(parent)) {
+        boolean readsBacklog = !isForemost
+                && parent.getCursor() >= parent.getDueEnd()
+                && dueFrom > Timestamps.add(parent.getFrontier(), NEAR_DISTANCE);
+        if (!readsBacklog && !isWaitingForInput(parent)) {
             long bufferedFrom =
                     parent.getState() == Lane.State.FETCHING && !isForemost ? findBufferedStart(due) : Timestamps.END;
             // A new lane that fetches at its own start would be forked there again and again.

@@ -1,10 +1,10 @@
 package org.australis.dataflow.head;
 
-import org.australis.engine.StateFootprint;
 import java.util.List;
 import java.util.Objects;
 import org.australis.dataflow.stage.StableState;
 import org.australis.engine.Pipeline;
+import org.australis.engine.StateFootprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ final class LaneState implements StableState {
     private long stageCursor;
     private long stateBytes;
     private List<StateFootprint> footprints = List.of();
-private long reservedBytes;
+    private long reservedBytes;
     private long errorCount;
 
     LaneState(Lane lane, LaneOperators operators, long errorCount) {
@@ -131,13 +131,18 @@ private long reservedBytes;
         footprints = current.measureFootprints();
     }
 
+    List<StateFootprint> getFootprints() {
+        return footprints;
+    }
 
-List<StateFootprint> getFootprints() {return footprints;}
+    /** Returns the memory that the lane was expected to add to its head's when it was forked. */
+    long getReservedBytes() {
+        return reservedBytes;
+    }
 
-/** Returns the memory that the lane was expected to add to its head's when it was forked. */
-long getReservedBytes() {return reservedBytes;}
-
-void setReservedBytes(long byteCount) {reservedBytes = byteCount;}
+    void setReservedBytes(long byteCount) {
+        reservedBytes = byteCount;
+    }
 
     @Override
     public long getCursor() {

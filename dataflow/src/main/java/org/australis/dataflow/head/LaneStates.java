@@ -1,16 +1,15 @@
 package org.australis.dataflow.head;
 
-import org.australis.engine.StateFootprint;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.step.LaneMemory;
 import org.australis.engine.Pipeline;
-import org.jspecify.annotations.Nullable;
+import org.australis.engine.StateFootprint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,19 +53,26 @@ final class LaneStates implements LaneSet.Listener {
     }
 
     /** Counts the parts that lanes share once, for the most important of them. */
-LaneMemory.Usage measureMemory() {
- if (statesByLane.size() == 1) {return LaneMemory.Usage.NONE;}
- List<StateFootprint> footprints = new ArrayList<>();
- List<Lane> allLanes = lanes.getLanes();
- List<Lane> trailingLanes = allLanes.subList(1, allLanes.size() - 1);
- long stableEnd = accumulateBytes(footprints, List.of(allLanes.getFirst()));
- long foremostEnd = accumulateBytes(footprints, List.of(allLanes.getLast()));
- long trailingEnd = accumulateBytes(footprints, trailingLanes);
- long reservedBytes = trailingLanes.stream().mapToLong(lane -> getState(lane).getReservedBytes()).sum();
- return new LaneMemory.Usage(foremostEnd - stableEnd, Math.max(reservedBytes, trailingEnd - foremostEnd), accumulateBytes(footprints, lanes.getSnapshots()) - trailingEnd);
-}
+    LaneMemory.Usage measureMemory() {
+        if (statesByLane.size() == 1) {
+            return LaneMemory.Usage.NONE;
+        }
+        List<StateFootprint> footprints = new ArrayList<>();
+        List<Lane> allLanes = lanes.getLanes();
+        List<Lane> trailingLanes = allLanes.subList(1, allLanes.size() - 1);
+        long stableEnd = accumulateBytes(footprints, List.of(allLanes.getFirst()));
+        long foremostEnd = accumulateBytes(footprints, List.of(allLanes.getLast()));
+        long trailingEnd = accumulateBytes(footprints, trailingLanes);
+        long reservedBytes = trailingLanes.stream()
+                .mapToLong(lane -> getState(lane).getReservedBytes())
+                .sum();
+        return new LaneMemory.Usage(
+                foremostEnd - stableEnd,
+                Math.max(reservedBytes, trailingEnd - foremostEnd),
+                accumulateBytes(footprints, lanes.getSnapshots()) - trailingEnd);
+    }
 
-/** Continues the stable lane from a later {@code state}, which belongs to {@code program}. The lanes ahead of it stay. */
+    /** Continues the stable lane from a later {@code state}, which belongs to {@code program}. The lanes ahead of it stay. */
     void replaceStableState(HeadProgram program, StableState state) {
         getStableState().endStep();
         LaneOperators operators = createOperators(program, state);
@@ -104,23 +110,34 @@ LaneMemory.Usage measureMemory() {
     @Override
     public boolean tryFork(Lane parent, Lane child, Fork fork) {
         LaneState parentState = getState(parent);
-        if (!fork.startsEmpty() && (parentState.isStepStarted() || executor.isRunning(parentState))) {return false;}
-long byteCount = fork.startsEmpty() ? getState(lanes.getForemostLane()).getStateBytes() : estimateForkBytes(parentState);
-if (child.getFrontier() < lanes.getForemostLane().getFrontier()) {
- if (!memory.tryReserveTrailingLane(byteCount)) {return false;}
-} else if (!fork.startsEmpty() && !memory.tryReserveForemostLane(byteCount)) {
- // A lane that does not fit counts as one that has failed.
- LOG.warn("Suspending tentative output of {}: the node lacks memory for a copy of its state", parentState.getProgram().getStage().name());
- lanes.suspendForks(Math.max(fork.dueEnd(), fork.start() + 1));
- return false;
-}
-LOG.trace("{} forks {} from {}", parentState.getProgram().getStage().name(), child, parent);
-LaneOperators operators = fork.startsEmpty() ? LaneOperators.createEmpty(parentState.getProgram(), fork.outputFrom(), fork.start()) : parentState.getOperators().createFork();
-LaneState childState = parent.equals(lanes.getStableLane()) ? parentState.createFirstChild(child, operators) : parentState.createChild(child, operators);
-childState.setReservedBytes(byteCount);
-statesByLane.put(child, childState);
-hooks.onFork(fork.startsEmpty() ? null : parent, childState);
-return true;
+        if (!fork.startsEmpty() && (parentState.isStepStarted() || executor.isRunning(parentState))) {
+            return false;
+        }
+        long byteCount =
+                fork.startsEmpty() ? getState(lanes.getForemostLane()).getStateBytes() : estimateForkBytes(parentState);
+        if (child.getFrontier() < lanes.getForemostLane().getFrontier()) {
+            if (!memory.tryReserveTrailingLane(byteCount)) {
+                return false;
+            }
+        } else if (!fork.startsEmpty() && !memory.tryReserveForemostLane(byteCount)) {
+            // A lane that does not fit counts as one that has failed.
+            LOG.warn(
+                    "Suspending tentative output of {}: the node lacks memory for a copy of its state",
+                    parentState.getProgram().getStage().name());
+            lanes.suspendForks(Math.max(fork.dueEnd(), fork.start() + 1));
+            return false;
+        }
+        LOG.trace("{} forks {} from {}", parentState.getProgram().getStage().name(), child, parent);
+        LaneOperators operators = fork.startsEmpty()
+                ? LaneOperators.createEmpty(parentState.getProgram(), fork.outputFrom(), fork.start())
+                : parentState.getOperators().createFork();
+        LaneState childState = parent.equals(lanes.getStableLane())
+                ? parentState.createFirstChild(child, operators)
+                : parentState.createChild(child, operators);
+        childState.setReservedBytes(byteCount);
+        statesByLane.put(child, childState);
+        hooks.onFork(fork.startsEmpty() ? null : parent, childState);
+        return true;
     }
 
     @Override
@@ -144,15 +161,16 @@ return true;
         hooks.onDiscard(lane);
     }
 
-/** Adds those of {@code addedLanes} to {@code footprints}, and returns the size of all. */
-private long accumulateBytes(List<StateFootprint> footprints, List<Lane> addedLanes) {
- addedLanes.forEach(lane -> footprints.addAll(getState(lane).getFootprints()));
- return StateFootprint.countBytes(footprints);
-}
+    /** Adds those of {@code addedLanes} to {@code footprints}, and returns the size of all. */
+    private long accumulateBytes(List<StateFootprint> footprints, List<Lane> addedLanes) {
+        addedLanes.forEach(lane -> footprints.addAll(getState(lane).getFootprints()));
+        return StateFootprint.countBytes(footprints);
+    }
 
-private static long estimateForkBytes(LaneState state) {
- return state.getOperators().measureStage(Pipeline::estimateForkBytes) + state.getOperators().measureScans(Pipeline::estimateForkBytes);
-}
+    private static long estimateForkBytes(LaneState state) {
+        return state.getOperators().measureStage(Pipeline::estimateForkBytes)
+                + state.getOperators().measureScans(Pipeline::estimateForkBytes);
+    }
 
     private static LaneOperators createOperators(HeadProgram program, StableState state) {
         return state instanceof LaneState root && !program.runsStage()

@@ -23,10 +23,10 @@ final class StepPolicy {
     private final long fullUpdateIntervalNanos;
     private final CatchUpMonitor catchUp;
     private boolean catchesUpInOrder;
-private boolean isForemostLaneIdle = true;
+    private boolean isForemostLaneIdle = true;
 
-/** When the foremost lane last had no step. */
-private long foremostIdleNanos;
+    /** When the foremost lane last had no step. */
+    private long foremostIdleNanos;
 
     private long nextFullUpdateNanos = Long.MIN_VALUE;
 
@@ -101,17 +101,19 @@ private long foremostIdleNanos;
     }
 
     /** Call it after the lanes have had the chance to begin a step. */
-void recordUpdate() {
- foremostIdleNanos = isForemostLaneIdle ? clock.monotonicNanos() : foremostIdleNanos;
- isForemostLaneIdle = lanes.getForemostLane().isBetweenSteps();
-}
+    void recordUpdate() {
+        foremostIdleNanos = isForemostLaneIdle ? clock.monotonicNanos() : foremostIdleNanos;
+        isForemostLaneIdle = lanes.getForemostLane().isBetweenSteps();
+    }
 
-/** A lane that has just waited for late input is late too, but needs no processing time of the others. */
-private boolean isForemostLaneStarved() {
- return !isForemostLaneIdle && clock.monotonicNanos() - foremostIdleNanos > timeline.getDeadlineNanos() / 4 && isForemostLaneLate();
-}
+    /** A lane that has just waited for late input is late too, but needs no processing time of the others. */
+    private boolean isForemostLaneStarved() {
+        return !isForemostLaneIdle
+                && clock.monotonicNanos() - foremostIdleNanos > timeline.getDeadlineNanos() / 4
+                && isForemostLaneLate();
+    }
 
-/** Returns whether the foremost lane has input beyond half of its deadline, and waits only for processing time. */
+    /** Returns whether the foremost lane has input beyond half of its deadline, and waits only for processing time. */
     private boolean isForemostLaneLate() {
         Lane lane = lanes.getForemostLane();
         long originNanos = timeline.findOrigin(lane.getFrontier());
@@ -135,7 +137,10 @@ private boolean isForemostLaneStarved() {
             catchesUpInOrder = false;
         } else {
             catchesUpInOrder |= catchUp.isDiverging(
-                    clock.monotonicNanos(), Timestamps.subtract(foremost.getFrontier(), stableFrontier), liveStepNanos);
+                    clock.monotonicNanos(),
+                    Timestamps.subtract(foremost.getFrontier(), stableFrontier),
+                    liveStepNanos,
+                    lanes.getStableLane().isBetweenSteps());
         }
     }
 

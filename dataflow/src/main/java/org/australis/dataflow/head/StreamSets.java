@@ -1,7 +1,7 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.input.wire.BitSets;
 import java.util.BitSet;
+import org.australis.dataflow.input.wire.BitSets;
 
 /** Operations on sets of stream indexes. No set is modified once it is shared, so a result may be one of the arguments. */
 final class StreamSets {

@@ -97,12 +97,12 @@ final class StreamSpans {
     }
 
     /** Returns whether one run has all of {@code streams} throughout {@code [from, to)}. */
-boolean hasRunWith(BitSet streams, long from, long to) {
- Map.Entry<Long, BitSet> run = streamsByStart.lowerEntry(to);
- return run != null && run.getKey() <= from && StreamSets.isSubset(streams, run.getValue());
-}
+    boolean hasRunWith(BitSet streams, long from, long to) {
+        Map.Entry<Long, BitSet> run = streamsByStart.lowerEntry(to);
+        return run != null && run.getKey() <= from && StreamSets.isSubset(streams, run.getValue());
+    }
 
-/** Returns whether {@code other} has all elements of this set in {@code [from, to)}. */
+    /** Returns whether {@code other} has all elements of this set in {@code [from, to)}. */
     boolean isSubsetOf(StreamSpans other, long from, long to) {
         StreamSpans difference = createCopy();
         other.listRuns(from, to).forEach(run -> difference.removeSpan(run.streams(), run.from(), run.to()));

@@ -71,7 +71,8 @@ final class FetchPlanner {
             PartitionRead read = waiting.read();
             StreamSpan span = read.span();
             if (getFetcher(read).isIdle()
-                    && !(clock.monotonicNanos() - waiting.startNanos() < demand.getSkewNanos()
+                    && !(clock.monotonicNanos() - waiting.startNanos()
+                                    < (read.filter().isCommittedOnly() ? 2 : 3) * demand.getSkewNanos()
                             && isAheadOfMainMember(read))
                     && read.lacksFirstRows()) {
                 fetchGap(read, span.from(), version, maxBytes);

@@ -76,22 +76,24 @@ final class InputBuffer {
         removeCoverage(block);
     }
 
-/** Removes and returns the blocks that end by {@code time}. */
-List<RowBlock> removeBlocksBefore(long time) {
- List<RowBlock> removedBlocks = new ArrayList<>();
- int end = 0;
- for (; end < blocks.size() && blocks.get(end).getSpan().from() < time; end++) {
-  if (blocks.get(end).getSpan().to() <= time) {removedBlocks.add(blocks.get(end));}
- }
- if (!removedBlocks.isEmpty()) {
-  blocks.subList(0, end).removeIf(block -> block.getSpan().to() <= time);
-  // The removed blocks end before all others, so they were the maximum of no later block.
-  maxEnds.removeElements(0, removedBlocks.size());
-  updateSummaries(0, end - removedBlocks.size());
-  removedBlocks.forEach(this::removeCoverage);
- }
- return removedBlocks;
-}
+    /** Removes and returns the blocks that end by {@code time}. */
+    List<RowBlock> removeBlocksBefore(long time) {
+        List<RowBlock> removedBlocks = new ArrayList<>();
+        int end = 0;
+        for (; end < blocks.size() && blocks.get(end).getSpan().from() < time; end++) {
+            if (blocks.get(end).getSpan().to() <= time) {
+                removedBlocks.add(blocks.get(end));
+            }
+        }
+        if (!removedBlocks.isEmpty()) {
+            blocks.subList(0, end).removeIf(block -> block.getSpan().to() <= time);
+            // The removed blocks end before all others, so they were the maximum of no later block.
+            maxEnds.removeElements(0, removedBlocks.size());
+            updateSummaries(0, end - removedBlocks.size());
+            removedBlocks.forEach(this::removeCoverage);
+        }
+        return removedBlocks;
+    }
 
     /** Records spans that have no rows on any member. */
     void addEmptySpans(List<StreamSpan> spans) {
@@ -115,6 +117,12 @@ List<RowBlock> removeBlocksBefore(long time) {
                 : coverageByVersion
                         .computeIfAbsent(findFirstVersion(filter.minVersion()), this::buildCoverage)
                         .findGap(span);
+    }
+
+    /** Returns whether all of {@code span} is buffered, with any selection and in any state. */
+    boolean containsSpan(StreamSpan span) {
+        Gap gap = findGap(span, new BlockFilter(0, false));
+        return gap.streams().isEmpty() && gap.to() == span.to();
     }
 
     /** Joins the groups of streams whose coverage has become equal. Call it periodically. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.ingest.PartitionView;
@@ -15,21 +16,30 @@ final class LiveSpans {
     /**
      * Both times are on the local monotonic clock.
      *
-     * @param holders the sessions whose members are known to have all of the span
+     * @param holders the sessions whose members are known to need no substitute for the span
      */
     record Entry(StreamSpan span, long originNanos, long reportNanos, List<InputSession> holders) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
-    
-/** The entries that {@link #takeLastSentBy} has not passed. */
-private final List<Entry> youngEntries = new ArrayList<>();
 
-private final StreamSpanSet reportedSpans = new StreamSpanSet();
+    /** The entries that {@link #takeLastSentBy} has not passed. */
+    private final List<Entry> youngEntries = new ArrayList<>();
+
+    private final StreamSpanSet reportedSpans = new StreamSpanSet();
+
+    private final Predicate<StreamSpan> isBuffered;
+
+    LiveSpans(Predicate<StreamSpan> isBuffered) {
+        this.isBuffered = isBuffered;
+    }
 
     /** Returns the parts of {@code span} that are new. */
     List<StreamSpan> addSpan(StreamSpan span, long originNanos, long nowNanos) {
         List<StreamSpan> parts = reportedSpans.addSpan(span);
-        for (StreamSpan part : parts) {entries.add(new Entry(part, originNanos, nowNanos, new ArrayList<>(0))); youngEntries.add(entries.getLast());}
+        for (StreamSpan part : parts) {
+            entries.add(new Entry(part, originNanos, nowNanos, new ArrayList<>(0)));
+            youngEntries.add(entries.getLast());
+        }
         return parts;
     }
 
@@ -45,18 +55,28 @@ private final StreamSpanSet reportedSpans = new StreamSpanSet();
         return List.copyOf(entries);
     }
 
-/** Returns the largest boundary that was sent by {@code originNanos} and that no earlier call has passed, or {@code BEGINNING}. */
-long takeLastSentBy(long originNanos) {
- long boundary = Timestamps.BEGINNING;
- for (int index = youngEntries.size() - 1; index >= 0; index--) {
-  if (youngEntries.get(index).originNanos() <= originNanos) {boundary = Math.max(boundary, youngEntries.remove(index).span().to());}
- }
- return boundary;
-}
+    /** Returns the largest boundary that was sent by {@code originNanos} and that no earlier call has passed, or {@code BEGINNING}. */
+    long takeLastSentBy(long originNanos) {
+        long boundary = Timestamps.BEGINNING;
+        for (int index = youngEntries.size() - 1; index >= 0; index--) {
+            if (youngEntries.get(index).originNanos() <= originNanos) {
+                boundary = Math.max(boundary, youngEntries.remove(index).span().to());
+            }
+        }
+        return boundary;
+    }
+
+    /** Returns a time before which {@link #findLackingStreams} has found that the member of {@code session} lacks nothing. */
+    long findFirstLackedTime(InputSession session) {
+        return entries.stream()
+                .filter(entry -> !entry.holders().contains(session))
+                .mapToLong(entry -> entry.span().from())
+                .reduce(Timestamps.END, Math::min);
+    }
 
     /**
      * Returns the streams of which the member of {@code session} lacks a span that was sent by {@code originNanos} and reported by
-     * {@code reportNanos}. Any span counts if its source does not reach that member.
+     * {@code reportNanos}. Any span counts if its source does not reach that member, and a buffered one only until the member has passed it.
      */
     BitSet findLackingStreams(InputSession session, long originNanos, long reportNanos) {
         BitSet unresponsiveStreams = session.findUnresponsiveStreams();
@@ -66,6 +86,10 @@ long takeLastSentBy(long originNanos) {
             if (!entry.holders().contains(session)
                     && (isOverdue || entry.span().streams().intersects(unresponsiveStreams))) {
                 BitSet lackingStreams = session.findLackingStreams(entry.span());
+                if (!lackingStreams.isEmpty() && isBuffered.test(entry.span())) {
+                    lackingStreams.andNot(session.findStreams(
+                            group -> group.getLiveFrontier() >= entry.span().to()));
+                }
                 if (lackingStreams.isEmpty()) {
                     entry.holders().add(session);
                 }

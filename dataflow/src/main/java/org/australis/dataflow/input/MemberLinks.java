@@ -55,7 +55,7 @@ final class MemberLinks {
         this.table = table;
         this.demand = demand;
         this.listener = listener;
-        substitutes = new Substitutes(endpoint.timeouts().sessionTimeoutNanos());
+        substitutes = new Substitutes(2 * endpoint.timeouts().failureTimeoutNanos());
         mainResponseNanos = endpoint.monotonicNanos();
     }
 
@@ -66,6 +66,10 @@ final class MemberLinks {
 
     void setCandidates(List<String> nodeNames) {
         candidates = nodeNames;
+    }
+
+    InputDemand getDemand() {
+        return demand;
     }
 
     void setDemand(InputDemand newDemand) {
@@ -125,7 +129,7 @@ final class MemberLinks {
         Function<MemberLink, BitSet> lackFinder = link -> BitSets.intersectSets(
                 streams,
                 liveSpans.findLackingStreams(
-                        link.getSession(), now - demand.overdueNanos(), now - demand.getSkewNanos()));
+                        link.getSession(), now - 2 * demand.overdueNanos(), now - demand.getSkewNanos()));
         selectMainNode(lackFinder);
         MemberLink main = linksByNode.get(mainNode);
         if (main != null && isResponsive(main)) {
@@ -152,7 +156,12 @@ final class MemberLinks {
             if (isFailingOver || demand.isUrgent() || node.equals(mainNode)) {
                 link.setPushedStreams(null, Math.max(from, receivedFrontier));
             } else {
-                link.setPushedStreams(substitutes.getStreams(node), from);
+                BitSet assignedStreams = substitutes.getStreams(node);
+                link.setPushedStreams(
+                        assignedStreams,
+                        main == null || assignedStreams.isEmpty()
+                                ? from
+                                : Math.max(from, liveSpans.findFirstLackedTime(main.getSession())));
             }
         }
     }

@@ -23,7 +23,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     private final BufferMemory memory;
     private final Runnable changeListener;
     private final InputBuffer buffer = new InputBuffer();
-    private final LiveSpans liveSpans = new LiveSpans();
+    private final LiveSpans liveSpans = new LiveSpans(buffer::containsSpan);
     private final MemberLinks links;
     private final FetchPlanner fetches;
     private final List<PartitionReader> readers = new ArrayList<>();
@@ -162,6 +162,10 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     public void onLiveSpan(StreamSpan span, long originNanos, @Nullable RowBlock block) {
         if (block != null) {
             addBlock(block, BufferMemory.Source.PUSH);
+        } else if (originNanos < outageEndNanos
+                && clock.monotonicNanos() - originNanos > links.getDemand().deadlineNanos() * 3 / 4) {
+            // No member will push it any more, so a second lane would have to fetch it.
+            return;
         }
         for (StreamSpan part : liveSpans.addSpan(span, originNanos, clock.monotonicNanos())) {
             readers.forEach(reader -> reader.reportLiveSpan(part, originNanos));

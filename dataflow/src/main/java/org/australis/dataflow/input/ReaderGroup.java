@@ -29,7 +29,7 @@ final class ReaderGroup implements PartitionReader.Listener {
 
     private record ReadResult(long limit, InputRows rows) {}
 
-private record LiveSpan(BitSet streams, long originNanos) {}
+    private record LiveSpan(BitSet streams, long originNanos) {}
 
     private final Endpoint endpoint;
     private final ScanScope scope;
@@ -48,7 +48,7 @@ private record LiveSpan(BitSet streams, long originNanos) {}
     private final Map<CoverageKey, InputCoverage> coverages = new HashMap<>();
 
     /** Later input makes no result wrong, so they are kept until the next poll. */
-private final Map<ScanRead.Request, ReadResult> readResults = new HashMap<>();
+    private final Map<ScanRead.Request, ReadResult> readResults = new HashMap<>();
 
     private long oldestVersion = -1;
     private long stableFrontier;
@@ -133,13 +133,18 @@ private final Map<ScanRead.Request, ReadResult> readResults = new HashMap<>();
                 new CoverageKey(from, limit, normalizeVersion(minVersion)), this::computeCoverage);
     }
 
-/** Returns the result of a recent read that is also the longest one up to {@code limit}, or null. */
-@Nullable InputRows findRows(ScanRead.Request request, long limit) {
- ReadResult result = readResults.get(request);
- return result != null && (result.rows().to() == limit || result.rows().to() < Math.min(limit, result.limit())) ? result.rows() : null;
-}
+    /** Returns the result of a recent read that is also the longest one up to {@code limit}, or null. */
+    @Nullable
+    InputRows findRows(ScanRead.Request request, long limit) {
+        ReadResult result = readResults.get(request);
+        return result != null && (result.rows().to() == limit || result.rows().to() < Math.min(limit, result.limit()))
+                ? result.rows()
+                : null;
+    }
 
-void recordRows(ScanRead.Request request, long limit, InputRows rows) {readResults.put(request, new ReadResult(limit, rows));}
+    void recordRows(ScanRead.Request request, long limit, InputRows rows) {
+        readResults.put(request, new ReadResult(limit, rows));
+    }
 
     /** Tells the scans what has changed, if that is due. */
     void reportChanges() {
@@ -184,7 +189,9 @@ void recordRows(ScanRead.Request request, long limit, InputRows rows) {readResul
 
     @Override
     public void onChange() {
-        hasChanged = true; coverages.clear(); oldestVersion = -1;
+        hasChanged = true;
+        coverages.clear();
+        oldestVersion = -1;
     }
 
     @Override

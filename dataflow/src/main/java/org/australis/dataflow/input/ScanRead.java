@@ -10,12 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** One call of {@link ScanReader#read}. It completes once all of its streams are buffered at its start. */
 final class ScanRead {
     /** The arguments of a read but its limit, and the {@link BlockFilter#minVersion} of its scan. */
-    record Request(long from,
-            BitSet streams,
-            boolean isCommittedOnly,
-            boolean isBacklog,
-            int maxRowCount,
-            long minVersion) {}
+    record Request(
+            long from, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, long minVersion) {}
 
     private final long from;
     private final long limit;

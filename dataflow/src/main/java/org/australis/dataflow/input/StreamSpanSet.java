@@ -126,7 +126,10 @@ final class StreamSpanSet {
     }
 
     /** Joins the groups that have equal spans. */
-    void mergeGroups() {if (groups.size() < 2) {return;}
+    void mergeGroups() {
+        if (groups.size() < 2) {
+            return;
+        }
         Map<List<Span>, Group> groupsBySpans = new HashMap<>();
         groups.removeIf(group -> {
             Group equalGroup = groupsBySpans.putIfAbsent(group.spans.toList(), group);

@@ -1,6 +1,5 @@
 package org.australis.dataflow.input;
 
-import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * union of theirs.
  */
 final class TableInput {
-private static final int COMMIT_AGE_HEARTBEAT_COUNT = 5;
+    private static final int COMMIT_AGE_HEARTBEAT_COUNT = 5;
 
     /** What the scans of a {@link ReaderGroup} have in common. */
     private record GroupKey(
@@ -43,7 +43,7 @@ private static final int COMMIT_AGE_HEARTBEAT_COUNT = 5;
     private final Set<TableReader> waitingReaders = new LinkedHashSet<>();
     private final Map<String, PartitionInput> partitionsByRegion = new TreeMap<>();
     private final Set<String> changedRegions = new TreeSet<>();
-private final CoalescedTask changeReporter;
+    private final CoalescedTask changeReporter;
     private final CoalescedTask fetchStarter;
     private TableStreams table;
     private InputDemand demand;
@@ -130,8 +130,13 @@ private final CoalescedTask changeReporter;
             releaseUnusedInput();
         }
         // A quarter of a short deadline is less than the age at which a distant region's commits usually arrive.
-long commitAgeNanos = Math.max(demand.overdueNanos(), Math.min(demand.deadlineNanos() / 2, endpoint.timeouts().heartbeatIntervalNanos() * COMMIT_AGE_HEARTBEAT_COUNT));
-for (PartitionInput partition : partitionsByRegion.values()) { dueFrontier = Math.max(dueFrontier, partition.getLiveSpans().takeLastSentBy(now - commitAgeNanos));
+        long commitAgeNanos = Math.max(
+                demand.overdueNanos(),
+                Math.min(
+                        demand.deadlineNanos() / 2,
+                        endpoint.timeouts().heartbeatIntervalNanos() * COMMIT_AGE_HEARTBEAT_COUNT));
+        for (PartitionInput partition : partitionsByRegion.values()) {
+            dueFrontier = Math.max(dueFrontier, partition.getLiveSpans().takeLastSentBy(now - commitAgeNanos));
         }
         Map<PartitionInput, Long> neededFrom = findMinimums(TableReader::getNeededFrom);
         partitionsByRegion
@@ -149,7 +154,10 @@ for (PartitionInput partition : partitionsByRegion.values()) { dueFrontier = Mat
                 table,
                 demand,
                 resources.memory(),
-                () -> {changedRegions.add(region); changeReporter.scheduleRun();});
+                () -> {
+                    changedRegions.add(region);
+                    changeReporter.scheduleRun();
+                });
         endpoint.scheduler()
                 .execute(() -> partition.poll(endpoint.monotonicNanos(), Timestamps.BEGINNING, dueFrontier));
         return partition;
@@ -241,11 +249,20 @@ for (PartitionInput partition : partitionsByRegion.values()) { dueFrontier = Mat
             }
         }
         readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
-for (String region : changedRegions) {PartitionInput partition = partitionsByRegion.get(region); if (partition != null) {startFetches(partition);}}
-changedRegions.clear();
-}
+        for (String region : changedRegions) {
+            PartitionInput partition = partitionsByRegion.get(region);
+            if (partition != null) {
+                startFetches(partition);
+            }
+        }
+        changedRegions.clear();
+    }
 
-private void startFetches() {partitionsByRegion.values().forEach(this::startFetches);}
+    private void startFetches() {
+        partitionsByRegion.values().forEach(this::startFetches);
+    }
 
-private void startFetches(PartitionInput partition) {partition.getFetches().startFetches(demand, resources.memory().computeFetchBytes(partitionsByRegion.size()));}
+    private void startFetches(PartitionInput partition) {
+        partition.getFetches().startFetches(demand, resources.memory().computeFetchBytes(partitionsByRegion.size()));
+    }
 }

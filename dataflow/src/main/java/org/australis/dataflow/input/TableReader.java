@@ -127,7 +127,8 @@ final class TableReader implements ScanReader {
         }
         boolean needsRows = from < scope.rowsEnd();
         long end = needsRows ? Math.min(limit, scope.rowsEnd()) : limit;
-ScanRead.Request request = new ScanRead.Request(from,
+        ScanRead.Request request = new ScanRead.Request(
+                from,
                 needsRows ? streams : BitSets.EMPTY,
                 isCommittedOnly,
                 isBacklog,
@@ -181,8 +182,8 @@ ScanRead.Request request = new ScanRead.Request(from,
     }
 
     private CompletableFuture<InputRows> startRead(ScanRead.Request request, long limit) {
-        ScanRead read = new ScanRead(
-                request.from(), limit, request.maxRowCount(), group.getRejectedStreams(), resources);
+        ScanRead read =
+                new ScanRead(request.from(), limit, request.maxRowCount(), group.getRejectedStreams(), resources);
         BlockFilter filter = new BlockFilter(minVersion, request.isCommittedOnly());
         boolean readsAllStreams = request.streams().equals(getStreams());
         for (int index = 0; index < partitions.size(); index++) {

@@ -1,6 +1,5 @@
 package org.australis.dataflow.stage;
 
-import org.australis.engine.StateFootprint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -10,6 +9,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
+import org.australis.engine.StateFootprint;
 import org.jspecify.annotations.Nullable;
 
 /** A pipeline with its cursor and the input that it has not consumed. One thread at a time may use it. */
@@ -43,9 +43,13 @@ public final class BufferedPipeline {
         return pipeline == null ? 0 : measure.applyAsLong(pipeline);
     }
 
-    public void collectFootprint(List<StateFootprint> footprints) {if (pipeline != null) {footprints.add(pipeline.measureFootprint());}}
+    public void collectFootprint(List<StateFootprint> footprints) {
+        if (pipeline != null) {
+            footprints.add(pipeline.measureFootprint());
+        }
+    }
 
-/** Requires that all input has been consumed. */
+    /** Requires that all input has been consumed. */
     public BufferedPipeline createFork() {
         return new BufferedPipeline(program, pipeline == null ? null : pipeline.fork(), cursor);
     }

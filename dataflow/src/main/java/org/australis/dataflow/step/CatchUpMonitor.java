@@ -15,6 +15,9 @@ public final class CatchUpMonitor {
     private final long periodNanos;
     private long startNanos = Long.MAX_VALUE;
     private long startLag;
+    private long lastSampleNanos;
+    private long inputWaitNanos;
+    private boolean wasWaitingForInput;
     private long startLiveStepNanos;
 
     public CatchUpMonitor(Timeouts timeouts) {
@@ -27,20 +30,25 @@ public final class CatchUpMonitor {
     }
 
     /**
-     * Returns whether the stable lane has not gained on an expensive tentative lane for a whole period.
+     * Returns whether the stable lane has not gained on an expensive tentative lane for a whole period, although it mostly had input.
      *
      * @param lag the event time between the lanes
      * @param liveStepNanos the total duration of the fragment's live steps
      */
-    public boolean isDiverging(long now, long lag, long liveStepNanos) {
+    public boolean isDiverging(long now, long lag, long liveStepNanos, boolean isWaitingForInput) {
+        inputWaitNanos += wasWaitingForInput ? now - lastSampleNanos : 0;
+        lastSampleNanos = now;
+        wasWaitingForInput = isWaitingForInput;
         if (startNanos != Long.MAX_VALUE && now - startNanos < periodNanos) {
             return false;
         }
         boolean isDiverging = startNanos != Long.MAX_VALUE
                 && lag >= startLag
+                && 2 * inputWaitNanos < now - startNanos
                 && (liveStepNanos - startLiveStepNanos) * MIN_COST_DIVISOR > now - startNanos;
         startNanos = now;
         startLag = lag;
+        inputWaitNanos = 0;
         startLiveStepNanos = liveStepNanos;
         return isDiverging;
     }

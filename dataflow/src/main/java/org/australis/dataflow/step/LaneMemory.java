@@ -1,10 +1,10 @@
 package org.australis.dataflow.step;
 
-import java.util.function.ToLongFunction;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * Bounds the state of all lanes of a node. Stable state is needed for the record. Tentative lanes and snapshots get the remaining
@@ -20,7 +20,10 @@ public final class LaneMemory {
         }
 
         Usage add(Usage other) {
-            return new Usage(foremostBytes + other.foremostBytes, trailingBytes + other.trailingBytes, snapshotBytes + other.snapshotBytes);
+            return new Usage(
+                    foremostBytes + other.foremostBytes,
+                    trailingBytes + other.trailingBytes,
+                    snapshotBytes + other.snapshotBytes);
         }
     }
 
@@ -79,17 +82,25 @@ public final class LaneMemory {
         if (byteCount > computeFreeBytes()) {
             measureHolders();
         }
-        return reserveIf(byteCount <= computeFreeBytes() || byteCount <= findLargest(Usage::countBytes).getValue().countBytes() / 8, new Usage(byteCount, 0, 0));
+        return reserveIf(
+                byteCount <= computeFreeBytes()
+                        || byteCount
+                                <= findLargest(Usage::countBytes).getValue().countBytes() / 8,
+                new Usage(byteCount, 0, 0));
     }
 
     /** A healing gives every query of a node a trailing lane at once. Those that do not fit wait for the others to end. */
     public boolean tryReserveTrailingLane(long byteCount) {
-        return reserveIf(byteCount <= trailingQuotaBytes - totalUsage.trailingBytes() && byteCount <= computeFreeBytes(), new Usage(0, byteCount, 0));
+        return reserveIf(
+                byteCount <= trailingQuotaBytes - totalUsage.trailingBytes() && byteCount <= computeFreeBytes(),
+                new Usage(0, byteCount, 0));
     }
 
     /** Snapshots only save time, so they get little memory. */
     public boolean tryReserveSnapshot(long byteCount) {
-        return reserveIf(byteCount <= snapshotQuotaBytes - totalUsage.snapshotBytes() && byteCount <= computeFreeBytes(), new Usage(0, 0, byteCount));
+        return reserveIf(
+                byteCount <= snapshotQuotaBytes - totalUsage.snapshotBytes() && byteCount <= computeFreeBytes(),
+                new Usage(0, 0, byteCount));
     }
 
     private boolean reserveIf(boolean hasCapacity, Usage usage) {

@@ -6,16 +6,16 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.dataflow.input.InputCluster.createSegment;
 import static org.australis.dataflow.input.InputCluster.createSet;
 
-import org.australis.core.batch.Batch;
 import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
-import org.australis.core.io.Capacities;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.IdentityHashMap;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Capacities;
 import org.australis.dataflow.input.InputCluster.Row;
+import org.junit.jupiter.api.Test;
 
 /** The work and the memory of live input must not grow with the number of a node's scans. */
 class SharedInputTest {
@@ -25,7 +25,8 @@ class SharedInputTest {
     private static final long INPUT_END = 2 * SECOND;
     private static final long ROW_COUNT = INPUT_END / SEGMENT_DURATION * SEGMENT_ROW_COUNT * STREAM_COUNT;
 
-    private final InputCluster cluster = new InputCluster(1, Capacities.DEFAULT, Collections.nCopies(STREAM_COUNT, "home"), true);
+    private final InputCluster cluster =
+            new InputCluster(1, Capacities.DEFAULT, Collections.nCopies(STREAM_COUNT, "home"), true);
 
     @Test
     void scansWithDifferentLimitsDecodeEachRowOnce() {
@@ -37,7 +38,8 @@ class SharedInputTest {
             ScanReader reader = readers.get(index);
             for (long from = 0; from < INPUT_END; ) {
                 long limit = Math.min(INPUT_END, from + (index + 1) * SECOND / 4);
-                InputRows rows = reader.read(from, limit, reader.getStreams(), index % 2 == 0, false, 100_000).resultNow();
+                InputRows rows = reader.read(from, limit, reader.getStreams(), index % 2 == 0, false, 100_000)
+                        .resultNow();
                 batches.addAll(rows.batches().get());
                 from = rows.to();
             }
@@ -79,7 +81,9 @@ class SharedInputTest {
                 for (int row = 0; row < SEGMENT_ROW_COUNT; row++) {
                     rows.add(new Row(from + row * SEGMENT_DURATION / SEGMENT_ROW_COUNT, stream, row));
                 }
-                cluster.members.getFirst().commitLiveSegment(createSegment(createSet(stream), from, from + SEGMENT_DURATION, rows));
+                cluster.members
+                        .getFirst()
+                        .commitLiveSegment(createSegment(createSet(stream), from, from + SEGMENT_DURATION, rows));
             }
             cluster.world.runFor(SEGMENT_DURATION);
         }
