@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             BenchSkyWatchCommand.class,
             BenchOracleCommand.class,
-            BenchFaultsCommand.class,
+            BenchFaultsCommand.class, BenchSelectCommand.class,
             BenchDurabilityCommand.class
         })
 final class BenchCommand {}

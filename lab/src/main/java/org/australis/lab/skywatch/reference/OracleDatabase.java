@@ -37,6 +37,11 @@ import org.duckdb.DuckDBConnection;
 final class OracleDatabase implements AutoCloseable {
     private static final String DETECTION_LOG_TABLE = "detection_log";
 
+    static final String SEPARATION_MACRO = """
+            CREATE MACRO angular_separation(ra1, decl1, ra2, decl2) AS degrees(2 * asin(least(1, sqrt(
+              pow(sin(radians(decl2 - decl1) / 2), 2)
+              + cos(radians(decl1)) * cos(radians(decl2)) * pow(sin(radians(ra2 - ra1) / 2), 2)))));
+            """;
     private static final String DEFINITIONS = """
             CREATE VIEW detection_slice AS SELECT * FROM detection_log
             WHERE getvariable('input_from') IS NULL
@@ -50,10 +55,7 @@ final class OracleDatabase implements AutoCloseable {
               ON d.stream_id = peak.stream_id
              AND d.ts BETWEEN peak.ts - to_seconds(getvariable('window_seconds')::DOUBLE)
                           AND peak.ts + to_seconds(getvariable('window_seconds')::DOUBLE);
-            CREATE MACRO angular_separation(ra1, decl1, ra2, decl2) AS degrees(2 * asin(least(1, sqrt(
-              pow(sin(radians(decl2 - decl1) / 2), 2)
-              + cos(radians(decl1)) * cos(radians(decl2)) * pow(sin(radians(ra2 - ra1) / 2), 2)))));
-            """;
+            """ + SEPARATION_MACRO;
 
     private final SkyWatchInput input;
     private final DuckDBConnection database;

@@ -1,0 +1,2 @@
+/** Checks and times one-shot SELECTs over stored Sky Watch traffic. */
+package org.australis.lab.skywatch.select;
