@@ -105,16 +105,7 @@ final class ResultPrinter {
             messages.println(result.message());
         }
         if (!result.columns().isEmpty()) {
-            Schema schema = new Schema(result.columns().stream()
-                    .map(name -> new Field(name, DataType.VARCHAR))
-                    .toList());
-            BatchBuilder builder = new BatchBuilder(schema, result.rows().size());
-            for (List<String> row : result.rows()) {
-                IntStream.range(0, schema.size())
-                        .forEach(column -> builder.getColumn(column).appendString(row.get(column)));
-                builder.endRow(0);
-            }
-            printRows(schema, List.of(builder.build()).iterator());
+printRows(result.createSchema(), List.of(result.createBatch()).iterator());
         }
     }
 

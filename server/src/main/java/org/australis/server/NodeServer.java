@@ -1,5 +1,6 @@
 package org.australis.server;
 
+import org.australis.server.postgres.PostgresServer;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,7 +62,7 @@ public final class NodeServer implements AutoCloseable {
         process.execute(() ->
                 endpoint.messenger().listen(Service.SELECT, session -> new SelectSession(process, selects, session)));
         LocalNode localNode = new LocalNode(process, endpoint, clusterNode, client, selects);
-        router = new ApiRouter(client, localNode, metrics::formatMetrics);
+        router = new ApiRouter(client, localNode, metrics::formatMetrics, new PostgresServer(localNode, tls)::acceptConnection);
         httpServer = HttpServer.start(
                 ListenAddresses.selectAddress(httpAddress.getHostString(), httpAddress.getPort(), tls != null),
                 tls,

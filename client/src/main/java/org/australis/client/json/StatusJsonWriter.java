@@ -1,5 +1,6 @@
 package org.australis.client.json;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,7 +50,7 @@ public final class StatusJsonWriter {
         generator.writeBooleanField("ready", status.ready());
         generator.writeBooleanField("catalog_available", status.catalogAvailable());
         generator.writeStringField("restore_hold", status.restoreHold().isEmpty() ? null : status.restoreHold());
-        generator.writeObjectField("nodes", status.nodes());
+        generator.writeObjectField("nodes", status.nodes().stream().map(node -> Json.MAPPER.<ObjectNode>valueToTree(node).put("postgres_url", formatPostgresUrl(node.url()))).toList());
         generator.writeObjectField("links", status.links());
         generator.writeArrayFieldStart("streams");
         for (StreamStatus stream : status.streams()) {
@@ -153,4 +154,9 @@ public final class StatusJsonWriter {
         JsonFields.writeTimestamp(generator, "live_frontier", liveFrontier);
         JsonFields.writeMissing(generator, missing);
     }
+
+/** The port of the HTTP API also serves the PostgreSQL protocol. */
+private static String formatPostgresUrl(String httpUrl) {
+return httpUrl.replaceFirst("^https?://([^/]*).*", "postgresql://australis@$1/australis") + (httpUrl.startsWith("https:") ? "?sslmode=verify-full" : "");
+}
 }

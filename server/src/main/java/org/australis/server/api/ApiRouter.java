@@ -1,5 +1,7 @@
 package org.australis.server.api;
 
+import io.netty.channel.Channel;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
@@ -37,7 +39,7 @@ public final class ApiRouter implements HttpHandler {
 
     private final AustralisClient client;
     private final LocalNode node;
-    private final List<Route> routes;
+    private final List<Route> routes; private final Consumer<Channel> postgresAcceptor;
 
     /** {@code handler} gets the name in the path, or an empty string if the pattern has no group. */
     private record Route(
@@ -56,7 +58,7 @@ public final class ApiRouter implements HttpHandler {
         }
     }
 
-    public ApiRouter(AustralisClient client, LocalNode node, Supplier<byte[]> metrics) {
+    public ApiRouter(AustralisClient client, LocalNode node, Supplier<byte[]> metrics, Consumer<Channel> postgresAcceptor) { this.postgresAcceptor = postgresAcceptor;
         this.client = client;
         this.node = node;
         TableHandler tables = new TableHandler(client, node);
@@ -158,7 +160,9 @@ public final class ApiRouter implements HttpHandler {
         return node.process().submit(() -> operation.get().thenApply(_ -> true));
     }
 
-    private void executeSql(HttpExchange exchange) {
+    @Override public void acceptPostgresConnection(Channel channel) { postgresAcceptor.accept(channel); }
+
+private void executeSql(HttpExchange exchange) {
         // The decoder's buffer, the text, and the request that carries it to the node's own service.
         exchange.reserveMemory(6L * exchange.getBody().length);
         String sql;

@@ -67,17 +67,19 @@ public record LocalNode(
     }
 
     /** Runs a change for the client of {@code exchange}. It fails if that disconnects, or if the catalog shows a revocation that this node has not received. */
-    <T> T runAsPrincipal(HttpExchange exchange, Function<AdminClient, CompletableFuture<T>> change) {
-        CallerCheck check = () -> {
+    <T> T runAsPrincipal(HttpExchange exchange, Function<AdminClient, CompletableFuture<T>> change) { return runAsPrincipal(exchange.getPrincipal(), exchange::isClientWaiting, change); }
+
+/** {@code clientCheck} completes, on any thread, with whether the client still waits. */
+public <T> T runAsPrincipal(Principal principal, Supplier<CompletableFuture<Boolean>> clientCheck, Function<AdminClient, CompletableFuture<T>> change) { CallerCheck check = () -> {
             CompletableFuture<Boolean> result = new CompletableFuture<>();
-            var _ = exchange.isClientWaiting()
+            var _ = clientCheck.get()
                     .exceptionally(_ -> false)
                     .thenCompose(waiting -> process.compute(() -> result.complete(waiting)));
             return result;
         };
         try {
             return process.submit(() -> change.apply(
-                            new AdminClient(endpoint, exchange.getPrincipal().tokenHash(), check)))
+                            new AdminClient(endpoint, principal.tokenHash(), check)))
                     .join();
         } catch (CompletionException exception) {
             throw Futures.unwrapError(exception);

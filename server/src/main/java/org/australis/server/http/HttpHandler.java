@@ -1,5 +1,6 @@
 package org.australis.server.http;
 
+import io.netty.channel.Channel;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.australis.protocol.security.Permission;
@@ -16,4 +17,8 @@ public interface HttpHandler {
     default CompletableFuture<?> submitToEventLoop(Supplier<CompletableFuture<?>> operation) {
         return operation.get();
     }
+
+/** Adds the handlers of a connection that has begun in the PostgreSQL protocol. It must not block. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
+default void acceptPostgresConnection(Channel channel) { channel.close(); }
 }

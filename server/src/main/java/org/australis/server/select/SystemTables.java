@@ -125,7 +125,7 @@ public final class SystemTables {
                                             ""))),
                     defineTable(
                             "pg_catalog.pg_type",
-                            "oid BIGINT, typname TEXT, typnamespace BIGINT, typlen INT, typtype TEXT, typtypmod INT, typdelim TEXT, typbasetype BIGINT, typelem BIGINT, typarray BIGINT, typrelid BIGINT, typcollation BIGINT, typnotnull BOOL",
+                            "oid BIGINT, typname TEXT, typnamespace BIGINT, typlen INT, typtype TEXT, typtypmod INT, typdelim TEXT, typbasetype BIGINT, typelem BIGINT, typarray BIGINT, typrelid BIGINT, typcollation BIGINT, typnotnull BOOL, typinput TEXT",
                             _ -> Stream.of(PostgresType.values())
                                     .map(type -> createRow(
                                             type.getOid(),
@@ -184,7 +184,7 @@ public final class SystemTables {
     }
 
     /** Returns PostgreSQL's encoding of the precision and scale of a DECIMAL, or -1 for another type. */
-    public static int computeTypeModifier(DataType type) {
+    private static int computeTypeModifier(DataType type) {
         return type.kind() == DataType.Kind.DECIMAL ? (type.precision() << 16) + type.scale() + Integer.BYTES : -1;
     }
 

@@ -16,7 +16,7 @@ public final class Lexer {
     private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_$]*+");
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
     private static final Pattern SYMBOL =
-            Pattern.compile("<=|>=|<>|!=|=>|\\|\\||::|!?~\\*?|\\$\\d{1,5}+|[-+*/%<>=(),.;\\[\\]]");
+            Pattern.compile("<=|>=|<>|!=|=>|\\|\\||::|!?~[~*]?|\\$\\d{1,5}+|[-+*/%<>=(),.;\\[\\]]");
 
     private final String text;
     private final String origin;
@@ -26,7 +26,14 @@ public final class Lexer {
     private int column;
     private int statementTokenCount;
 
-    Lexer(SqlText source) {
+    /** The text ends within a comment or quotes, so further input could make it valid. */
+public static final class UnclosedTextException extends AustralisException {
+private static final long serialVersionUID = 1L;
+
+private UnclosedTextException(Position position, String cause) { super(Code.INVALID, position + ": " + cause); }
+}
+
+Lexer(SqlText source) {
         if (source.text().length() > MAX_TEXT_LENGTH) {
             throw source.start()
                     .createError(
@@ -78,7 +85,7 @@ public final class Lexer {
             } else if (text.startsWith("/*", offset)) {
                 int commentEnd = text.indexOf("*/", offset + 2);
                 if (commentEnd < 0) {
-                    throw getPosition().createError("the comment has no closing */");
+                    throw new UnclosedTextException(getPosition(), "the comment has no closing */");
                 }
                 advanceTo(commentEnd + 2);
             } else {
@@ -127,7 +134,7 @@ public final class Lexer {
             closingIndex = text.indexOf(quote, closingIndex + 2);
         }
         if (closingIndex < 0) {
-            throw getPosition().createError("the quoted text has no closing " + quote);
+            throw new UnclosedTextException(getPosition(), "the quoted text has no closing " + quote);
         }
         String quoteText = String.valueOf(quote);
         String content = text.substring(offset + 1, closingIndex).replace(quoteText.repeat(2), quoteText);
