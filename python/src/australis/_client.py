@@ -5,7 +5,7 @@ import os
 import re
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, replace
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -21,6 +21,7 @@ from australis._events import Alert, Event, decode_event
 from australis._lifecycle import AlertTiming
 from australis._record import convert_to_astropy, fetch_stable_frontier, read_stable_frame
 from australis._schema import QueryDescription, TableDescription, parse_columns, parse_query_description
+from australis._sql_results import SqlResult, convert_result_to_frame, decode_sql_response
 from australis._subscription import format_query_path, read_events
 from australis._time import BEGINNING, END, TimeLike, convert_to_nanoseconds
 from australis._transport import LOG, Transport
@@ -31,15 +32,6 @@ if TYPE_CHECKING:
 
 _STREAM_VERSION_PATTERN = re.compile(r"stream_version=\d+$")
 _DEFAULT_TIMEOUT_SECONDS = 60.0
-
-
-@dataclass(frozen=True)
-class SqlResult:
-    """The result of one statement: a message, or a table of text."""
-
-    message: str
-    columns: list[str]
-    rows: list[list[str]]
 
 
 class Client:
@@ -69,10 +61,26 @@ class Client:
             if error.code != "conflict" or confirmation is None:
                 raise
             response = self._post_sql(f"{path}&{confirmation.group()}", sql)
-        return [SqlResult(result["message"], result["columns"], result["rows"]) for result in response["results"]]
+        return [
+            SqlResult(result["message"], result["columns"], result["rows"], result.get("types"))
+            for result in response["results"]
+        ]
+
+    def read_sql(self, sql: str) -> pd.DataFrame:
+        """Return the rows of the last statement. `attrs["message"]` says up to which time its input was complete."""
+        results = self.execute_sql(sql)
+        if not results or not results[-1].columns:
+            raise AustralisError("invalid", "the statements have run, but the last one returns no rows")
+        return convert_result_to_frame(results[-1])
 
     def _post_sql(self, path: str, sql: str) -> dict[str, Any]:
-        return self._transport.request_json(path, sql.encode(), idempotent=False, read_timeout=300)
+        return self._transport.request_json(
+            path,
+            sql.encode(),
+            idempotent=False,
+            read_timeout=max(300, self._transport.timeout),
+            decode_body=decode_sql_response,
+        )
 
     def get_status(self, query: str | None = None) -> dict[str, Any]:
         """Return the status of the cluster, or of `query`, as in the HTTP API."""

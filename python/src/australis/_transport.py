@@ -57,6 +57,7 @@ class Transport:
         idempotent: bool = True,
         read_timeout: float = 10,
         validate_result: Callable[[JsonObject], None] | None = None,
+        decode_body: Callable[[bytes], JsonObject] = json.loads,
     ) -> JsonObject:
         """GET `path`, or POST `body`, for up to `timeout` seconds. Only an `idempotent` request is sent twice.
 
@@ -67,7 +68,7 @@ class Transport:
         while True:
             node_index = self.node_index
             try:
-                result: JsonObject = self._send_request(node_index, path, body, read_timeout).json()
+                result = decode_body(self._send_request(node_index, path, body, read_timeout).data)
                 if validate_result is not None:
                     validate_result(result)
                 return result

@@ -103,6 +103,9 @@ test("the editor runs statements and locates errors, and markup in a row stays t
   await page.getByRole("cell", { name: "<b>bold</b>" }).first().waitFor();
   await page.getByRole("cell", { name: "9007199254740993" }).first().waitFor();
   assert.equal(await page.locator("main b").count(), 0);
+  await runInEditor(page, "SELECT '<b>bold</b>' AS label, 9007199254740993 + COUNT(*) * 0, NULL FROM detections");
+  await page.getByText("1 row; table detections was").waitFor();
+  assert.deepEqual(await page.locator("main td").allInnerTexts(), ["<b>bold</b>", "9007199254740993", "NULL"]);
   await page.close();
 });
 

@@ -61,5 +61,5 @@ export type SpanEvent = {
 export type QueryEvent =
   SpanEvent | { type: "status"; state: State } | { type: "error"; code: string; message: string; dropped?: boolean };
 export type ResultRow = Row & { state: string; sortKey: string; versionLabel: string };
-export type SqlResult = { message: string; columns: string[]; rows: unknown[][] };
+export type SqlResult = { message: string; columns: string[]; types?: string[]; rows: unknown[][] };
 export type Page = { sections: Element[]; statusPath: string; showStatus: (status: Status) => void };

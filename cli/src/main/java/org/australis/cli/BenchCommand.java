@@ -10,7 +10,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             BenchSkyWatchCommand.class,
             BenchOracleCommand.class,
-            BenchFaultsCommand.class, BenchSelectCommand.class,
+            BenchFaultsCommand.class,
+            BenchSelectCommand.class,
             BenchDurabilityCommand.class
         })
 final class BenchCommand {}

@@ -9,13 +9,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.australis.client.AustralisClient;
 import org.australis.client.SelectResult;
 import org.australis.client.json.SelectJsonWriter;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchBuilder;
-import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
@@ -105,7 +102,7 @@ final class ResultPrinter {
             messages.println(result.message());
         }
         if (!result.columns().isEmpty()) {
-printRows(result.createSchema(), List.of(result.createBatch()).iterator());
+            printRows(result.createSchema(), List.of(result.createBatch()).iterator());
         }
     }
 

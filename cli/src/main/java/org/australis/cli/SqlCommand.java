@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import java.io.Console;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -7,8 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -18,7 +22,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Runs statements on a cluster and prints their results. */
-@Command(name = "sql", description = "Run SQL statements in order, up to the first error.")
+@Command(
+        name = "sql",
+        description = "Run SQL statements in order, up to the first error. Without -e and -f, start a shell.")
 final class SqlCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();
@@ -26,7 +32,7 @@ final class SqlCommand implements Callable<Integer> {
     @Mixin
     ClientOptions cluster = new ClientOptions();
 
-    @ArgGroup(multiplicity = "1")
+    @ArgGroup
     Script script = new Script();
 
     @Option(names = "--json", description = "Print the results as JSON, as POST /v1/sql does.")
@@ -51,18 +57,35 @@ final class SqlCommand implements Callable<Integer> {
                 names = {"-e", "--execute"},
                 paramLabel = "TEXT",
                 description = "The statements.")
-        String text = "";
+        @Nullable
+        String text;
     }
 
     @Override
     public Integer call() throws IOException {
-        String sql = script.file == null ? script.text : readScript(script.file);
+        // Without a terminal, standard input is a script.
+        Path file = script.file == null
+                        && script.text == null
+                        && Stream.ofNullable(System.console()).noneMatch(Console::isTerminal)
+                ? InputFiles.STANDARD_INPUT
+                : script.file;
+        String sql = file == null ? script.text : readScript(file);
+        if (sql == null && (json || format == ResultPrinter.Format.JSON)) {
+            throw AustralisException.invalid("--json needs -e or -f; in the shell, use --format jsonl");
+        }
         ResultPrinter printer = new ResultPrinter(
                 json ? ResultPrinter.Format.JSON : format,
                 spec.commandLine().getOut(),
                 spec.commandLine().getErr());
         try (AustralisClient client = cluster.connect("client")) {
-            printer.runScript(client, sql, _ -> {});
+            if (sql != null) {
+                printer.runScript(client, sql, _ -> {});
+            } else {
+                try (Terminal terminal = TerminalBuilder.terminal()) {
+                    new SqlShell(client, printer, terminal)
+                            .runStatements(Path.of(System.getProperty("user.home"), ".australis_history"));
+                }
+            }
         }
         return 0;
     }

@@ -3,8 +3,12 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +27,7 @@ import org.australis.protocol.admin.AdminMethods;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.server.NodeServer;
 import org.australis.testkit.LoopbackPorts;
+import org.jline.terminal.impl.DumbTerminal;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -150,7 +155,7 @@ class ClientCommandsTest {
             init                      | 1 | already exists
             sql -e DROP               | 1 | line 1
             sql -f absent.sql         | 1 | absent.sql: no such file
-            sql                       | 2 | Missing required argument
+            sql -e x -f y             | 2 | mutually exclusive
             status absent             | 1 | absent
             status --region r09       | 1 | no region 'r09'
             subscribe q --max-age 5s  | 2 | --max-age requires --exec
@@ -167,5 +172,45 @@ class ClientCommandsTest {
     private static CommandResult runCommand(String... arguments) {
         return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--cluster", path))
                 .toArray());
+    }
+
+    @Test
+    void sqlPrintsASelectInEachFormat() throws IOException {
+        String select = "SELECT name, snr FROM t ORDER BY snr LIMIT 2";
+        CommandResult csv = runCommand("sql", "--format", "csv", "-e", select);
+        assertThat(csv.output()).isEqualTo("name,snr\n\"\",\n'=1+1,-2.0\n");
+        assertThat(csv.errors()).isEqualTo("2 rows; table t was complete\n");
+        assertThat(runCommand("sql", "--format", "jsonl", "-e", select).output())
+                .isEqualTo("{\"name\":\"\",\"snr\":null}\n{\"name\":\"=1+1\",\"snr\":-2.0}\n");
+        assertThat(runCommand("sql", "-e", "SELECT '\u001b[2J' AS text, NULL AS n")
+                        .output()
+                        .lines())
+                .containsExactly("text     n", "\\x1b[2J  NULL", "1 row");
+        assertThat(Json.MAPPER
+                        .readTree(runCommand("sql", "--json", "-e", "SHOW TABLES; " + select)
+                                .output())
+                        .at("/results/1/rows"))
+                .hasSize(2);
+    }
+
+    @Test
+    void shellCompletesNamesAndContinuesAfterAnError() throws IOException {
+        StringWriter output = new StringWriter();
+        ByteArrayOutputStream screen = new ByteArrayOutputStream();
+        byte[] keys = "SELECT absent;\nSELECT ';\n' AS a, MAX(sn\t) AS b\nFROM t;\nquit\nSELECT 1;\n"
+                .getBytes(StandardCharsets.UTF_8);
+        try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(path), "r01");
+                DumbTerminal terminal = new DumbTerminal(
+                        "test", "xterm", new ByteArrayInputStream(keys), screen, StandardCharsets.UTF_8)) {
+            new SqlShell(
+                            client,
+                            new ResultPrinter(ResultPrinter.Format.JSONL, new PrintWriter(output), terminal.writer()),
+                            terminal)
+                    .runStatements(path.resolve("history"));
+        }
+        assertThat(output.toString()).isEqualTo("{\"a\":\";\\n\",\"b\":1.5}\n");
+        assertThat(screen.toString(StandardCharsets.UTF_8))
+                .contains("error: line 1, column 8: column 'absent' does not exist");
+        assertThat(path.resolve("history")).content().contains("SELECT absent;");
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.server;
 
-import org.australis.server.postgres.PostgresServer;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,6 +19,7 @@ import org.australis.server.api.LocalNode;
 import org.australis.server.backup.BackupService;
 import org.australis.server.backup.ClusterRestore;
 import org.australis.server.http.HttpServer;
+import org.australis.server.postgres.PostgresServer;
 import org.australis.server.select.SelectService;
 import org.australis.server.select.SelectSession;
 import org.australis.transport.Endpoint;
@@ -62,7 +62,8 @@ public final class NodeServer implements AutoCloseable {
         process.execute(() ->
                 endpoint.messenger().listen(Service.SELECT, session -> new SelectSession(process, selects, session)));
         LocalNode localNode = new LocalNode(process, endpoint, clusterNode, client, selects);
-        router = new ApiRouter(client, localNode, metrics::formatMetrics, new PostgresServer(localNode, tls)::acceptConnection);
+        router = new ApiRouter(
+                client, localNode, metrics::formatMetrics, new PostgresServer(localNode, tls)::acceptConnection);
         httpServer = HttpServer.start(
                 ListenAddresses.selectAddress(httpAddress.getHostString(), httpAddress.getPort(), tls != null),
                 tls,

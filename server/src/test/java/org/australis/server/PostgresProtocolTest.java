@@ -1,144 +1,211 @@
 package org.australis.server;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.util.concurrent.CompletableFuture;
-import java.sql.DriverManager;
-import java.time.Instant;
-import org.australis.core.wire.Json;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.ResultSet;
-import org.australis.protocol.security.Role;
-import java.sql.SQLException;
-import org.australis.runtime.security.SecretFiles;
-import java.io.StringWriter;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
+
+import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
-import java.time.OffsetDateTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.wire.Json;
+import org.australis.protocol.security.Role;
+import org.australis.runtime.security.SecretFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Uses the PostgreSQL JDBC driver. The Python client's tests use psql and psycopg. */
 class PostgresProtocolTest extends SelectFixture {
-@ParameterizedTest
-@ValueSource(strings = {"preferQueryMode=simple", "prepareThreshold=0", "prepareThreshold=-1"})
-void valuesOfEveryTypeMakeARoundTrip(String option) throws SQLException {
-List<Object> values = List.of(true, -7, 1L << 40, 0.1f, -1e300, Double.NaN, new BigDecimal("-120000.00340"), new BigDecimal("0.00001"), new BigDecimal("0.0"), "'); DROP QUERY alerts; -- \\ é", Timestamp.from(Instant.parse("1969-12-31T23:59:59.000001Z")));
-try (Connection connection = connect(option); PreparedStatement select = connection.prepareStatement("SELECT " + "?, ".repeat(values.size() - 1) + "?::timestamptz, INTERVAL '-26.5' HOUR, NULL")) {
-for (int index = 0; index < values.size(); index++) { select.setObject(index + 1, values.get(index)); }
-ResultSet result = select.executeQuery();
-assertThat(result.next()).isTrue();
-for (int index = 0; index < values.size(); index++) { assertThat(result.getObject(index + 1)).isEqualTo(values.get(index)); }
-assertThat(result.getObject(values.size() + 1).toString()).contains("-26 hours -30 mins");
-assertThat(result.getObject(values.size() + 2)).isNull();
-}
-}
+    @ParameterizedTest
+    @ValueSource(strings = {"preferQueryMode=simple", "prepareThreshold=0", "prepareThreshold=-1"})
+    void valuesOfEveryTypeMakeARoundTrip(String option) throws SQLException {
+        List<Object> values = List.of(
+                true,
+                -7,
+                1L << 40,
+                0.1f,
+                -1e300,
+                Double.NaN,
+                new BigDecimal("-120000.00340"),
+                new BigDecimal("0.00001"),
+                new BigDecimal("0.0"),
+                "'); DROP QUERY alerts; -- \\ é",
+                Timestamp.from(Instant.parse("1969-12-31T23:59:59.000001Z")));
+        try (Connection connection = connect(option);
+                PreparedStatement select = connection.prepareStatement(
+                        "SELECT " + "?, ".repeat(values.size() - 1) + "?::timestamptz, INTERVAL '-26.5' HOUR, NULL")) {
+            for (int index = 0; index < values.size(); index++) {
+                select.setObject(index + 1, values.get(index));
+            }
+            ResultSet result = select.executeQuery();
+            assertThat(result.next()).isTrue();
+            for (int index = 0; index < values.size(); index++) {
+                assertThat(result.getObject(index + 1)).isEqualTo(values.get(index));
+            }
+            assertThat(result.getObject(values.size() + 1).toString()).contains("-26 hours -30 mins");
+            assertThat(result.getObject(values.size() + 2)).isNull();
+        }
+    }
 
-@Test void preparedStatementFiltersARecordAndReportsItsFrontier() throws SQLException {
-try (Connection connection = connect(""); PreparedStatement select = connection.prepareStatement("SELECT beam FROM alerts WHERE ts < ? AND beam = ? LIMIT ?")) {
-for (int seconds = 1; seconds <= 11; seconds++) {
-select.setTimestamp(1, Timestamp.from(START.plusSeconds(seconds)));
-select.setInt(2, 2);
-select.setLong(3, 1000);
-assertThat(readColumn(select.executeQuery(), "beam")).hasSize(Math.min(100, 10 * seconds)).containsOnly("2");
-}
-assertThat(select.getWarnings().getMessage()).startsWith("the record of alerts was complete up to 2020-01-01T00:00:10Z");
-}
-}
+    @Test
+    void preparedStatementFiltersARecordAndReportsItsFrontier() throws SQLException {
+        try (Connection connection = connect("");
+                PreparedStatement select =
+                        connection.prepareStatement("SELECT beam FROM alerts WHERE ts < ? AND beam = ? LIMIT ?")) {
+            for (int seconds = 1; seconds <= 11; seconds++) {
+                select.setTimestamp(1, Timestamp.from(START.plusSeconds(seconds)));
+                select.setInt(2, 2);
+                select.setLong(3, 1000);
+                assertThat(readColumn(select.executeQuery(), "beam"))
+                        .hasSize(Math.min(100, 10 * seconds))
+                        .containsOnly("2");
+            }
+            assertThat(select.getWarnings().getMessage())
+                    .startsWith("the record of alerts was complete up to 2020-01-01T00:00:10Z");
+        }
+    }
 
-@Test void cursorFetchesInPartsAndEndsWithItsTransaction() throws SQLException {
-try (Connection connection = connect("defaultRowFetchSize=7000"); Statement statement = connection.createStatement()) {
-connection.setAutoCommit(false);
-assertThat(readColumn(statement.executeQuery("SELECT * FROM detections"), "label")).hasSize(ROW_COUNT);
-assertThat(statement.executeQuery("SELECT * FROM detections").next()).isTrue();
-waitForSelectCount(1);
-connection.rollback();
-waitForSelectCount(0);
-}
-}
+    @Test
+    void cursorFetchesInPartsAndEndsWithItsTransaction() throws SQLException {
+        try (Connection connection = connect("defaultRowFetchSize=7000");
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            assertThat(readColumn(statement.executeQuery("SELECT * FROM detections"), "label"))
+                    .hasSize(ROW_COUNT);
+            assertThat(statement.executeQuery("SELECT * FROM detections").next())
+                    .isTrue();
+            waitForSelectCount(1);
+            connection.rollback();
+            waitForSelectCount(0);
+        }
+    }
 
-@Test void metadataListsTablesAndColumns() throws SQLException {
-try (Connection connection = connect("")) {
-assertThat(readColumn(connection.getMetaData().getTables(null, "public", "%", new String[] {"TABLE", "VIEW"}), "TABLE_NAME")).contains("alerts", "detections", "bright");
-assertThat(readColumn(connection.getMetaData().getColumns(null, null, "detections", "%"), "TYPE_NAME")).containsExactly("timestamptz", "int4", "float8", "text");
-assertThat(readColumn(connection.getMetaData().getSchemas(), "TABLE_SCHEM")).contains("public");
-assertThat(readColumn(connection.getMetaData().getCatalogs(), "TABLE_CAT")).containsExactly("australis");
-assertThat(readColumn(connection.getMetaData().getPrimaryKeys(null, null, "detections"), "COLUMN_NAME")).isEmpty();
-assertThat(connection.isValid(60)).isTrue();
-}
-}
+    @Test
+    void metadataListsTablesAndColumns() throws SQLException {
+        try (Connection connection = connect("")) {
+            assertThat(readColumn(
+                            connection.getMetaData().getTables(null, "public", "%", new String[] {"TABLE", "VIEW"}),
+                            "TABLE_NAME"))
+                    .contains("alerts", "detections", "bright");
+            assertThat(readColumn(connection.getMetaData().getColumns(null, null, "detections", "%"), "TYPE_NAME"))
+                    .containsExactly("timestamptz", "int4", "float8", "text");
+            assertThat(readColumn(connection.getMetaData().getSchemas(), "TABLE_SCHEM"))
+                    .contains("public");
+            assertThat(readColumn(connection.getMetaData().getCatalogs(), "TABLE_CAT"))
+                    .containsExactly("australis");
+            assertThat(readColumn(connection.getMetaData().getPrimaryKeys(null, null, "detections"), "COLUMN_NAME"))
+                    .isEmpty();
+            assertThat(connection.isValid(60)).isTrue();
+        }
+    }
 
-@Test void cancellationOrDisconnectionStopsAStatement() throws Exception {
-try (Connection connection = connect(""); Statement statement = connection.createStatement()) {
-statement.setQueryTimeout(1);
-assertSqlState(() -> statement.executeQuery(ENDLESS_SELECT), "57014");
-waitForSelectCount(0);
-statement.setQueryTimeout(0);
-CompletableFuture<Void> select = CompletableFuture.runAsync(() -> assertSqlState(() -> statement.executeQuery(ENDLESS_SELECT), "08006"));
-waitForSelectCount(1);
-connection.abort(Runnable::run);
-waitForSelectCount(0);
-select.join();
-}
-}
+    @Test
+    void cancellationOrDisconnectionStopsAStatement() throws Exception {
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement()) {
+            statement.setQueryTimeout(1);
+            assertSqlState(() -> statement.executeQuery(ENDLESS_SELECT), "57014");
+            waitForSelectCount(0);
+            statement.setQueryTimeout(0);
+            CompletableFuture<Void> select = CompletableFuture.runAsync(
+                    () -> assertSqlState(() -> statement.executeQuery(ENDLESS_SELECT), "08006"));
+            waitForSelectCount(1);
+            connection.abort(Runnable::run);
+            waitForSelectCount(0);
+            select.join();
+        }
+    }
 
-@Test void copyStreamsEvents() throws Exception {
-try (Connection connection = connect("")) {
-StringWriter events = new StringWriter();
-connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE alerts FROM '2020-01-01 00:00:01' UNTIL '2020-01-01 00:00:03') TO STDOUT", events);
-int rowCount = 0;
-for (String line : events.toString().lines().toList()) { rowCount += Json.MAPPER.readTree(line).path("rows").size(); }
-assertThat(rowCount).isEqualTo(60);
-}
-}
+    @Test
+    void copyStreamsEvents() throws Exception {
+        try (Connection connection = connect("")) {
+            StringWriter events = new StringWriter();
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut(
+                            "COPY (SUBSCRIBE alerts FROM '2020-01-01 00:00:01' UNTIL '2020-01-01 00:00:03') TO STDOUT",
+                            events);
+            int rowCount = 0;
+            for (String line : events.toString().lines().toList()) {
+                rowCount += Json.MAPPER.readTree(line).path("rows").size();
+            }
+            assertThat(rowCount).isEqualTo(60);
+        }
+    }
 
-@Test void refusesWrongWeakAndRevokedTokensAndPlaintext() throws SQLException {
-assertSqlState(() -> connect("", SecretFiles.generateSecret()), "28P01");
-assertSqlState(() -> connect("", admin.createToken("source", Role.INGEST, List.of())), "42501");
-assertThatThrownBy(() -> connect("sslmode=disable")).hasMessageContaining("requires TLS");
-String token = admin.createToken("dashboard", Role.READ, List.of());
-try (Connection connection = connect("", token); Statement statement = connection.createStatement()) {
-assertSqlState(() -> statement.execute("SELECT * FROM detections"), "42501");
-assertSqlState(() -> statement.execute("DROP QUERY alerts"), "42501");
-assertThat(readColumn(statement.executeQuery("SHOW QUERIES"), "name")).contains("alerts");
-admin.revokeToken("dashboard");
-assertThatThrownBy(() -> statement.execute("SELECT * FROM alerts")).isInstanceOf(SQLException.class);
-}
-assertSqlState(() -> connect("", token), "28P01");
-}
+    @Test
+    void refusesWrongWeakAndRevokedTokensAndPlaintext() throws SQLException {
+        assertSqlState(() -> connect("", SecretFiles.generateSecret()), "28P01");
+        assertSqlState(() -> connect("", admin.createToken("source", Role.INGEST, List.of())), "42501");
+        assertThatThrownBy(() -> connect("sslmode=disable")).hasMessageContaining("requires TLS");
+        String token = admin.createToken("dashboard", Role.READ, List.of());
+        try (Connection connection = connect("", token);
+                Statement statement = connection.createStatement()) {
+            assertSqlState(() -> statement.execute("SELECT * FROM detections"), "42501");
+            assertSqlState(() -> statement.execute("DROP QUERY alerts"), "42501");
+            assertThat(readColumn(statement.executeQuery("SHOW QUERIES"), "name"))
+                    .contains("alerts");
+            admin.revokeToken("dashboard");
+            assertThatThrownBy(() -> statement.execute("SELECT * FROM alerts")).isInstanceOf(SQLException.class);
+        }
+        assertSqlState(() -> connect("", token), "28P01");
+    }
 
-@Test void rollbackReportsThatAChangeStays() throws SQLException {
-try (Connection connection = connect(""); Statement statement = connection.createStatement()) {
-connection.setAutoCommit(false);
-statement.execute("CREATE VIEW kept AS SELECT snr FROM bright");
-connection.rollback();
-assertThat(connection.getWarnings().getMessage()).contains("ROLLBACK has undone none");
-assertThat(readColumn(statement.executeQuery("SELECT DISTINCT round((snr / 8)::numeric, 2)::float AS x FROM kept"), "x")).containsExactly("12.38");
-statement.execute("DROP VIEW kept");
-}
-}
+    @Test
+    void rollbackReportsThatAChangeStays() throws SQLException {
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            statement.execute("CREATE VIEW kept AS SELECT snr FROM bright");
+            connection.rollback();
+            assertThat(connection.getWarnings().getMessage()).contains("ROLLBACK has undone none");
+            assertThat(readColumn(
+                            statement.executeQuery(
+                                    "SELECT DISTINCT round((snr / 8)::numeric, 2)::float AS x FROM kept"),
+                            "x"))
+                    .containsExactly("12.38");
+            statement.execute("DROP VIEW kept");
+        }
+    }
 
-private Connection connect(String option) throws SQLException { return connect(option, cluster.getDirectory().readToken()); }
+    private Connection connect(String option) throws SQLException {
+        return connect(option, cluster.getDirectory().readToken());
+    }
 
-private Connection connect(String option, String token) throws SQLException {
-return DriverManager.getConnection(cluster.getNode("n2").getUrl().replace("https:", "jdbc:postgresql:") + "/australis?sslmode=verify-full&sslrootcert=" + clusterPath.resolve("ca.crt") + "&" + option, "australis", token);
-}
+    private Connection connect(String option, String token) throws SQLException {
+        return DriverManager.getConnection(
+                cluster.getNode("n2").getUrl().replace("https:", "jdbc:postgresql:")
+                        + "/australis?sslmode=verify-full&sslrootcert=" + clusterPath.resolve("ca.crt") + "&" + option,
+                "australis",
+                token);
+    }
 
-private static List<String> readColumn(ResultSet result, String name) throws SQLException {
-List<String> values = new ArrayList<>();
-while (result.next()) { values.add(result.getString(name)); }
-return values;
-}
+    private static List<String> readColumn(ResultSet result, String name) throws SQLException {
+        List<String> values = new ArrayList<>();
+        while (result.next()) {
+            values.add(result.getString(name));
+        }
+        return values;
+    }
 
-private static void assertSqlState(org.assertj.core.api.ThrowableAssert.ThrowingCallable call, String expectedState) {
-assertThatThrownBy(call).isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(expectedState));
-}
+    private static void assertSqlState(
+            org.assertj.core.api.ThrowableAssert.ThrowingCallable call, String expectedState) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState())
+                                .as(error.getMessage())
+                                .isEqualTo(expectedState));
+    }
 }

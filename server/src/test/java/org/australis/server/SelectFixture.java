@@ -35,7 +35,8 @@ abstract class SelectFixture {
     static final String ENDLESS_SELECT =
             "SELECT COUNT(*) FROM detections a, detections b, detections c WHERE a.snr + b.snr + c.snr < 0";
 
-    Path clusterPath; TestCluster cluster;
+    Path clusterPath;
+    TestCluster cluster;
     AustralisClient admin;
 
     @BeforeAll
@@ -54,7 +55,8 @@ abstract class SelectFixture {
                         .toList(),
                 List.of("n1", "n2", "n3"),
                 Map.of()));
-        clusterPath = path; cluster = new TestCluster(directory);
+        clusterPath = path;
+        cluster = new TestCluster(directory);
         admin = cluster.getClient();
         admin.executeSql("""
         CREATE TABLE detections (ts TIMESTAMP(6) NOT NULL, beam INT NOT NULL, snr DOUBLE, label VARCHAR)

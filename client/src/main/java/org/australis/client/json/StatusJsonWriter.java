@@ -1,7 +1,7 @@
 package org.australis.client.json;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
@@ -50,7 +50,13 @@ public final class StatusJsonWriter {
         generator.writeBooleanField("ready", status.ready());
         generator.writeBooleanField("catalog_available", status.catalogAvailable());
         generator.writeStringField("restore_hold", status.restoreHold().isEmpty() ? null : status.restoreHold());
-        generator.writeObjectField("nodes", status.nodes().stream().map(node -> Json.MAPPER.<ObjectNode>valueToTree(node).put("postgres_url", formatPostgresUrl(node.url()))).toList());
+        generator.writeObjectField(
+                "nodes",
+                status.nodes().stream()
+                        .map(node -> Json.MAPPER
+                                .<ObjectNode>valueToTree(node)
+                                .put("postgres_url", formatPostgresUrl(node.url())))
+                        .toList());
         generator.writeObjectField("links", status.links());
         generator.writeArrayFieldStart("streams");
         for (StreamStatus stream : status.streams()) {
@@ -155,8 +161,9 @@ public final class StatusJsonWriter {
         JsonFields.writeMissing(generator, missing);
     }
 
-/** The port of the HTTP API also serves the PostgreSQL protocol. */
-private static String formatPostgresUrl(String httpUrl) {
-return httpUrl.replaceFirst("^https?://([^/]*).*", "postgresql://australis@$1/australis") + (httpUrl.startsWith("https:") ? "?sslmode=verify-full" : "");
-}
+    /** The port of the HTTP API also serves the PostgreSQL protocol. */
+    private static String formatPostgresUrl(String httpUrl) {
+        return httpUrl.replaceFirst("^https?://([^/]*).*", "postgresql://australis@$1/australis")
+                + (httpUrl.startsWith("https:") ? "?sslmode=verify-full" : "");
+    }
 }

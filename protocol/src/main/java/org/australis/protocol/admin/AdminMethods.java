@@ -1,17 +1,17 @@
 package org.australis.protocol.admin;
 
-import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchBuilder;
-import org.australis.core.schema.DataType;
-import org.australis.core.schema.Field;
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchBuilder;
 import org.australis.core.schema.AlertTiming;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
@@ -179,17 +179,22 @@ public final class AdminMethods {
 
     /** A message, and a table of text for SHOW and EXPLAIN. */
     public record StatementResult(String message, List<String> columns, List<List<String>> rows) {
-public Schema createSchema() { return new Schema(columns.stream().map(name -> new Field(name, DataType.VARCHAR)).toList()); }
+        public Schema createSchema() {
+            return new Schema(columns.stream()
+                    .map(name -> new Field(name, DataType.VARCHAR))
+                    .toList());
+        }
 
-public Batch createBatch() {
-BatchBuilder builder = new BatchBuilder(createSchema(), rows.size());
-for (List<String> row : rows) {
-IntStream.range(0, columns.size()).forEach(column -> builder.getColumn(column).appendString(row.get(column)));
-builder.endRow(0);
-}
-return builder.build();
-}
-}
+        public Batch createBatch() {
+            BatchBuilder builder = new BatchBuilder(createSchema(), rows.size());
+            for (List<String> row : rows) {
+                IntStream.range(0, columns.size())
+                        .forEach(column -> builder.getColumn(column).appendString(row.get(column)));
+                builder.endRow(0);
+            }
+            return builder.build();
+        }
+    }
 
     /** The whole content of a reference table, in the form of {@code BatchCodec}. {@code tokenHash} is as in {@link SqlRequest}. */
     public record ReferenceRows(String table, byte[] batch, String tokenHash) {}

@@ -1,7 +1,6 @@
 package org.australis.server.api;
 
 import io.netty.channel.Channel;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,7 +39,8 @@ public final class ApiRouter implements HttpHandler {
 
     private final AustralisClient client;
     private final LocalNode node;
-    private final List<Route> routes; private final Consumer<Channel> postgresAcceptor;
+    private final List<Route> routes;
+    private final Consumer<Channel> postgresAcceptor;
 
     /** {@code handler} gets the name in the path, or an empty string if the pattern has no group. */
     private record Route(
@@ -58,7 +59,9 @@ public final class ApiRouter implements HttpHandler {
         }
     }
 
-    public ApiRouter(AustralisClient client, LocalNode node, Supplier<byte[]> metrics, Consumer<Channel> postgresAcceptor) { this.postgresAcceptor = postgresAcceptor;
+    public ApiRouter(
+            AustralisClient client, LocalNode node, Supplier<byte[]> metrics, Consumer<Channel> postgresAcceptor) {
+        this.postgresAcceptor = postgresAcceptor;
         this.client = client;
         this.node = node;
         TableHandler tables = new TableHandler(client, node);
@@ -160,9 +163,12 @@ public final class ApiRouter implements HttpHandler {
         return node.process().submit(() -> operation.get().thenApply(_ -> true));
     }
 
-    @Override public void acceptPostgresConnection(Channel channel) { postgresAcceptor.accept(channel); }
+    @Override
+    public void acceptPostgresConnection(Channel channel) {
+        postgresAcceptor.accept(channel);
+    }
 
-private void executeSql(HttpExchange exchange) {
+    private void executeSql(HttpExchange exchange) {
         // The decoder's buffer, the text, and the request that carries it to the node's own service.
         exchange.reserveMemory(6L * exchange.getBody().length);
         String sql;

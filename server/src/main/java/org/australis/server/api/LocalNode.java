@@ -67,19 +67,25 @@ public record LocalNode(
     }
 
     /** Runs a change for the client of {@code exchange}. It fails if that disconnects, or if the catalog shows a revocation that this node has not received. */
-    <T> T runAsPrincipal(HttpExchange exchange, Function<AdminClient, CompletableFuture<T>> change) { return runAsPrincipal(exchange.getPrincipal(), exchange::isClientWaiting, change); }
+    <T> T runAsPrincipal(HttpExchange exchange, Function<AdminClient, CompletableFuture<T>> change) {
+        return runAsPrincipal(exchange.getPrincipal(), exchange::isClientWaiting, change);
+    }
 
-/** {@code clientCheck} completes, on any thread, with whether the client still waits. */
-public <T> T runAsPrincipal(Principal principal, Supplier<CompletableFuture<Boolean>> clientCheck, Function<AdminClient, CompletableFuture<T>> change) { CallerCheck check = () -> {
+    /** {@code clientCheck} completes, on any thread, with whether the client still waits. */
+    public <T> T runAsPrincipal(
+            Principal principal,
+            Supplier<CompletableFuture<Boolean>> clientCheck,
+            Function<AdminClient, CompletableFuture<T>> change) {
+        CallerCheck check = () -> {
             CompletableFuture<Boolean> result = new CompletableFuture<>();
-            var _ = clientCheck.get()
+            var _ = clientCheck
+                    .get()
                     .exceptionally(_ -> false)
                     .thenCompose(waiting -> process.compute(() -> result.complete(waiting)));
             return result;
         };
         try {
-            return process.submit(() -> change.apply(
-                            new AdminClient(endpoint, principal.tokenHash(), check)))
+            return process.submit(() -> change.apply(new AdminClient(endpoint, principal.tokenHash(), check)))
                     .join();
         } catch (CompletionException exception) {
             throw Futures.unwrapError(exception);

@@ -18,7 +18,9 @@ public interface HttpHandler {
         return operation.get();
     }
 
-/** Adds the handlers of a connection that has begun in the PostgreSQL protocol. It must not block. */
-@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
-default void acceptPostgresConnection(Channel channel) { channel.close(); }
+    /** Adds the handlers of a connection that has begun in the PostgreSQL protocol. It must not block. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
+    default void acceptPostgresConnection(Channel channel) {
+        channel.close();
+    }
 }

@@ -55,7 +55,8 @@ public final class HttpServer implements AutoCloseable {
 
     /** Binds the address. {@code tls} is null for plain HTTP. */
     public static HttpServer start(
-            InetSocketAddress address, @Nullable TlsContext tls, Authenticator authenticator, HttpHandler handler) { HttpServer server = new HttpServer(tls, authenticator, handler);
+            InetSocketAddress address, @Nullable TlsContext tls, Authenticator authenticator, HttpHandler handler) {
+        HttpServer server = new HttpServer(tls, authenticator, handler);
         ChannelFuture binding = new ServerBootstrap()
                 .group(server.group)
                 .channel(NettyTransports.getServerSocketChannelClass())
@@ -86,10 +87,15 @@ public final class HttpServer implements AutoCloseable {
             return;
         }
         NettyTransports.limitUnsentBytes(channel, MAX_UNSENT_BYTES);
-channel.pipeline().addLast(new IdleStateHandler(READ_TIMEOUT_SECONDS, 0, 0), new ProtocolDetector(this::addHttpHandlers, handler::acceptPostgresConnection));
-}
+        channel.pipeline()
+                .addLast(
+                        new IdleStateHandler(READ_TIMEOUT_SECONDS, 0, 0),
+                        new ProtocolDetector(this::addHttpHandlers, handler::acceptPostgresConnection));
+    }
 
-private void addHttpHandlers(Channel channel) { channel.pipeline().remove(IdleStateHandler.class); if (tls != null) {
+    private void addHttpHandlers(Channel channel) {
+        channel.pipeline().remove(IdleStateHandler.class);
+        if (tls != null) {
             channel.pipeline().addLast(tls.createHttpHandler(channel));
         }
         HttpDecoderConfig limits = new HttpDecoderConfig()

@@ -1,22 +1,22 @@
 package org.australis.server.postgres;
 
-import org.australis.sql.function.AggregateFunctions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.australis.core.AustralisException;
-import java.util.stream.Collectors;
 import java.util.Deque;
-import java.util.function.Function;
 import java.util.HashSet;
-import java.util.stream.IntStream;
-import org.australis.sql.syntax.Lexer;
 import java.util.List;
 import java.util.Map;
-import org.australis.server.select.PostgresType;
 import java.util.Set;
-import org.australis.sql.syntax.SqlText;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.australis.core.AustralisException;
+import org.australis.server.select.PostgresType;
 import org.australis.server.select.SystemTables;
+import org.australis.sql.function.AggregateFunctions;
+import org.australis.sql.syntax.Lexer;
+import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.Token;
 
 /**
@@ -24,186 +24,374 @@ import org.australis.sql.syntax.Token;
  * lines of errors stay those of the client's text.
  */
 final class DialectTranslator {
-private static final int MAX_NESTING_DEPTH = 64;
-private static final String NULL_TEXT = "CAST(NULL AS TEXT)";
-private static final Map<String, String> TYPE_NAMES = Map.of("oid", "BIGINT", "int2", "INT", "smallint", "INT", "float", "DOUBLE", "name", "TEXT", "regtype", "TEXT", "regproc", "TEXT", "char", "TEXT", "numeric", "DECIMAL(38, 15)", "decimal", "DECIMAL(38, 15)");
-/** The functions whose value does not depend on their arguments here. */
-private static final Map<String, String> CONSTANT_FUNCTIONS = Map.ofEntries(
-Map.entry("version", "'PostgreSQL " + Settings.SERVER_VERSION + " (Australis)'"), Map.entry("current_schema", "'public'"), Map.entry("current_database", "'australis'"), Map.entry("pg_get_userbyid", "'australis'"),
-Map.entry("pg_table_is_visible", "TRUE"), Map.entry("pg_type_is_visible", "TRUE"), Map.entry("pg_get_expr", NULL_TEXT), Map.entry("obj_description", NULL_TEXT), Map.entry("col_description", NULL_TEXT), Map.entry("pg_size_pretty", NULL_TEXT));
-private static final Map<String, String> CONSTANT_KEYWORDS = Map.of("current_catalog", "'australis'", "current_user", "'australis'", "current_schema", "'public'");
-private static final Set<String> SELECT_DELIMITERS = Set.of(")", "SELECT", "UNION", "INTERSECT", "EXCEPT");
+    private static final int MAX_NESTING_DEPTH = 64;
+    private static final String NULL_TEXT = "CAST(NULL AS TEXT)";
+    private static final Map<String, String> TYPE_NAMES = Map.of(
+            "oid",
+            "BIGINT",
+            "int2",
+            "INT",
+            "smallint",
+            "INT",
+            "float",
+            "DOUBLE",
+            "name",
+            "TEXT",
+            "regtype",
+            "TEXT",
+            "regproc",
+            "TEXT",
+            "char",
+            "TEXT",
+            "numeric",
+            "DECIMAL(38, 15)",
+            "decimal",
+            "DECIMAL(38, 15)");
+    /** The functions whose value does not depend on their arguments here. */
+    private static final Map<String, String> CONSTANT_FUNCTIONS = Map.ofEntries(
+            Map.entry("version", "'PostgreSQL " + Settings.SERVER_VERSION + " (Australis)'"),
+            Map.entry("current_schema", "'public'"),
+            Map.entry("current_database", "'australis'"),
+            Map.entry("pg_get_userbyid", "'australis'"),
+            Map.entry("pg_table_is_visible", "TRUE"),
+            Map.entry("pg_type_is_visible", "TRUE"),
+            Map.entry("pg_get_expr", NULL_TEXT),
+            Map.entry("obj_description", NULL_TEXT),
+            Map.entry("col_description", NULL_TEXT),
+            Map.entry("pg_size_pretty", NULL_TEXT));
 
-private final String text;
-private final List<Token> tokens;
-/** For an opening parenthesis or bracket, the index of the closing one; for another token, its own index. */
-private final int[] groupEnds;
-private final StringBuilder output = new StringBuilder();
-private final Set<Integer> castEnds = new HashSet<>(); private int copiedOffset;
+    private static final Map<String, String> CONSTANT_KEYWORDS =
+            Map.of("current_catalog", "'australis'", "current_user", "'australis'", "current_schema", "'public'");
+    private static final Set<String> SELECT_DELIMITERS = Set.of(")", "SELECT", "UNION", "INTERSECT", "EXCEPT");
 
-private DialectTranslator(SqlText source) {
-text = source.text();
-tokens = Lexer.splitTokens(source);
-groupEnds = IntStream.range(0, tokens.size()).toArray();
-Deque<Integer> openIndexes = new ArrayDeque<>();
-for (int index = 0; index < tokens.size(); index++) {
-if (matches(index, "(") || matches(index, "[")) { openIndexes.push(index); }
-else if ((matches(index, ")") || matches(index, "]")) && !openIndexes.isEmpty()) { groupEnds[openIndexes.pop()] = index; }
-if (openIndexes.size() > MAX_NESTING_DEPTH) { throw getToken(index).position().createError(AustralisException.Code.LIMIT_EXCEEDED, "a SELECT has at most " + MAX_NESTING_DEPTH + " levels of nesting"); }
-}
-}
+    private final String text;
+    private final List<Token> tokens;
+    /** For an opening parenthesis or bracket, the index of the closing one; for another token, its own index. */
+    private final int[] groupEnds;
 
-static SqlText translateSelect(SqlText source) {
-DialectTranslator translator = new DialectTranslator(source);
-translator.translateRange(0, translator.tokens.size() - 1);
-return new SqlText(translator.output.append(source.text(), translator.copiedOffset, source.text().length()).toString(), source.start());
-}
+    private final StringBuilder output = new StringBuilder();
+    private final Set<Integer> castEnds = new HashSet<>();
+    private int copiedOffset;
 
-private void translateRange(int first, int end) { for (int index = first; index < end; ) { index = translateAt(index) + 1; } }
+    private DialectTranslator(SqlText source) {
+        text = source.text();
+        tokens = Lexer.splitTokens(source);
+        groupEnds = IntStream.range(0, tokens.size()).toArray();
+        Deque<Integer> openIndexes = new ArrayDeque<>();
+        for (int index = 0; index < tokens.size(); index++) {
+            if (matches(index, "(") || matches(index, "[")) {
+                openIndexes.push(index);
+            } else if ((matches(index, ")") || matches(index, "]")) && !openIndexes.isEmpty()) {
+                groupEnds[openIndexes.pop()] = index;
+            }
+            if (openIndexes.size() > MAX_NESTING_DEPTH) {
+                throw getToken(index)
+                        .position()
+                        .createError(
+                                AustralisException.Code.LIMIT_EXCEEDED,
+                                "a SELECT has at most " + MAX_NESTING_DEPTH + " levels of nesting");
+            }
+        }
+    }
 
-/** Translates what begins at {@code index}, and returns the index of its last token. */
-private int translateAt(int index) {
-Token token = getToken(index);
-if (token.matches("SELECT")) { return translateEmptySelect(index); }
-if (token.matches("E") && getToken(index + 1).kind() == Token.Kind.STRING && token.endOffset() == getToken(index + 1).startOffset()) { return replaceTokens(index, index + 1, quoteText(unescapeText(getToken(index + 1)))); }
-if (token.kind() == Token.Kind.STRING && matches(index + 1, "::") && matches(skipCatalogName(index + 2), "regclass")) {
-return replaceTokens(index, skipCatalogName(index + 2), "(SELECT MAX(oid) FROM pg_catalog.pg_class WHERE relname = " + quoteText(token.text()) + ")");
-}
-if (token.kind() == Token.Kind.STRING && matches(index + 1, "::") && matches(index + 2, "numeric") && !matches(index + 3, "(")) {
-return replaceTokens(index + 2, index + 2, token.position().locateErrors(() -> ValueCodec.deriveNumericType(token.text())).toString());
-}
-// The search path has one schema.
-if (token.matches("(") && matches(skipCatalogName(index + 1), "current_schemas") && matches(groupEnds[index] + 1, "[")) { return replaceTokens(index, groupEnds[groupEnds[index] + 1], "'public'"); }
-if (token.matches("::") || token.matches("AS")) { return translateType(index); }
-return token.isIdentifier() ? translateName(index) : index;
-}
+    static SqlText translateSelect(SqlText source) {
+        DialectTranslator translator = new DialectTranslator(source);
+        translator.translateRange(0, translator.tokens.size() - 1);
+        return new SqlText(
+                translator
+                        .output
+                        .append(
+                                source.text(),
+                                translator.copiedOffset,
+                                source.text().length())
+                        .toString(),
+                source.start());
+    }
 
-private int translateType(int index) {
-int nameIndex = skipCatalogName(index + 1);
-Token name = getToken(nameIndex);
-String type = matches(nameIndex + 1, "(") ? null : TYPE_NAMES.get(name.getLowerCaseText());
-boolean isType = name.isIdentifier() && (matches(index, "::") || castEnds.contains(nameIndex + 1));
-return isType && (type != null || nameIndex > index + 1) ? replaceTokens(index + 1, nameIndex, type != null ? type : getSource(nameIndex, nameIndex)) : index;
-}
+    private void translateRange(int first, int end) {
+        for (int index = first; index < end; ) {
+            index = translateAt(index) + 1;
+        }
+    }
 
+    /** Translates what begins at {@code index}, and returns the index of its last token. */
+    private int translateAt(int index) {
+        Token token = getToken(index);
+        if (token.matches("SELECT")) {
+            return translateEmptySelect(index);
+        }
+        if (token.matches("E")
+                && getToken(index + 1).kind() == Token.Kind.STRING
+                && token.endOffset() == getToken(index + 1).startOffset()) {
+            return replaceTokens(index, index + 1, quoteText(unescapeText(getToken(index + 1))));
+        }
+        if (token.kind() == Token.Kind.STRING
+                && matches(index + 1, "::")
+                && matches(skipCatalogName(index + 2), "regclass")) {
+            return replaceTokens(
+                    index,
+                    skipCatalogName(index + 2),
+                    "(SELECT MAX(oid) FROM pg_catalog.pg_class WHERE relname = " + quoteText(token.text()) + ")");
+        }
+        if (token.kind() == Token.Kind.STRING
+                && matches(index + 1, "::")
+                && matches(index + 2, "numeric")
+                && !matches(index + 3, "(")) {
+            return replaceTokens(
+                    index + 2,
+                    index + 2,
+                    token.position()
+                            .locateErrors(() -> ValueCodec.deriveNumericType(token.text()))
+                            .toString());
+        }
+        // The search path has one schema.
+        if (token.matches("(")
+                && matches(skipCatalogName(index + 1), "current_schemas")
+                && matches(groupEnds[index] + 1, "[")) {
+            return replaceTokens(index, groupEnds[groupEnds[index] + 1], "'public'");
+        }
+        if (token.matches("::") || token.matches("AS")) {
+            return translateType(index);
+        }
+        return token.isIdentifier() ? translateName(index) : index;
+    }
 
+    private int translateType(int index) {
+        int nameIndex = skipCatalogName(index + 1);
+        Token name = getToken(nameIndex);
+        String type = matches(nameIndex + 1, "(") ? null : TYPE_NAMES.get(name.getLowerCaseText());
+        boolean isType = name.isIdentifier() && (matches(index, "::") || castEnds.contains(nameIndex + 1));
+        return isType && (type != null || nameIndex > index + 1)
+                ? replaceTokens(index + 1, nameIndex, type != null ? type : getSource(nameIndex, nameIndex))
+                : index;
+    }
 
-private int translateName(int index) {
-int nameIndex = skipCatalogName(index);
-String name = getToken(nameIndex).getLowerCaseText();
-if (matches(nameIndex + 1, "(")) { return translateCall(index, name, nameIndex + 1); }
-if (getToken(index).kind() == Token.Kind.WORD && CONSTANT_KEYWORDS.containsKey(name) && !matches(index - 1, "AS")) { return replaceTokens(index, nameIndex, CONSTANT_KEYWORDS.get(name)); }
-int last = index; while (matches(last + 1, ".") && getToken(last + 2).isIdentifier()) { last += 2; }
-if (matches(index, "COLLATE") && getToken(skipCatalogName(index + 1)).getLowerCaseText().matches("default|c")) { return replaceTokens(index, skipCatalogName(index + 1), ""); }
-if (last == index && (matches(index - 1, "FROM") || matches(index - 1, "JOIN") || matches(index - 1, ",")) && SystemTables.findDefinition("pg_catalog." + name) != null) { return replaceTokens(index, index, "pg_catalog." + name); }
-return translateMatch(index, last);
-}
+    private int translateName(int index) {
+        int nameIndex = skipCatalogName(index);
+        String name = getToken(nameIndex).getLowerCaseText();
+        if (matches(nameIndex + 1, "(")) {
+            return translateCall(index, name, nameIndex + 1);
+        }
+        if (getToken(index).kind() == Token.Kind.WORD
+                && CONSTANT_KEYWORDS.containsKey(name)
+                && !matches(index - 1, "AS")) {
+            return replaceTokens(index, nameIndex, CONSTANT_KEYWORDS.get(name));
+        }
+        int last = index;
+        while (matches(last + 1, ".") && getToken(last + 2).isIdentifier()) {
+            last += 2;
+        }
+        if (matches(index, "COLLATE")
+                && getToken(skipCatalogName(index + 1)).getLowerCaseText().matches("default|c")) {
+            return replaceTokens(index, skipCatalogName(index + 1), "");
+        }
+        if (last == index
+                && (matches(index - 1, "FROM") || matches(index - 1, "JOIN") || matches(index - 1, ","))
+                && SystemTables.findDefinition("pg_catalog." + name) != null) {
+            return replaceTokens(index, index, "pg_catalog." + name);
+        }
+        return translateMatch(index, last);
+    }
 
-/** Translates {@code column ~ pattern} and its variants. The column is the tokens from {@code first} to {@code last}. */
-private int translateMatch(int first, int last) {
-boolean isWrapped = matches(last + 1, "OPERATOR") && matches(last + 2, "(");
-int patternIndex = (isWrapped ? groupEnds[last + 2] : last + 1) + 1;
-Token operator = getToken(isWrapped ? patternIndex - 2 : last + 1);
-Token pattern = getToken(patternIndex);
-if (operator.matches("~~") || operator.matches("!~~")) {
-int patternEnd = groupEnds[Math.min(patternIndex, tokens.size() - 1)];
-return replaceTokens(last + 1, patternEnd, (operator.matches("~~") ? "LIKE " : "NOT LIKE ") + getSource(patternIndex, patternEnd) + " ESCAPE '\\'");
-}
-if (operator.kind() != Token.Kind.SYMBOL || !operator.text().contains("~") || pattern.kind() != Token.Kind.STRING) { return last; }
-return replaceTokens(first, patternIndex, "(" + (operator.text().startsWith("!") ? "NOT " : "") + "REGEXP_LIKE(" + getSource(first, last) + ", " + quoteText((operator.text().endsWith("*") ? "(?i)" : "") + pattern.text()) + "))");
-}
+    /** Translates {@code column ~ pattern} and its variants. The column is the tokens from {@code first} to {@code last}. */
+    private int translateMatch(int first, int last) {
+        boolean isWrapped = matches(last + 1, "OPERATOR") && matches(last + 2, "(");
+        int patternIndex = (isWrapped ? groupEnds[last + 2] : last + 1) + 1;
+        Token operator = getToken(isWrapped ? patternIndex - 2 : last + 1);
+        Token pattern = getToken(patternIndex);
+        if (operator.matches("~~") || operator.matches("!~~")) {
+            int patternEnd = groupEnds[Math.min(patternIndex, tokens.size() - 1)];
+            return replaceTokens(
+                    last + 1,
+                    patternEnd,
+                    (operator.matches("~~") ? "LIKE " : "NOT LIKE ") + getSource(patternIndex, patternEnd)
+                            + " ESCAPE '\\'");
+        }
+        if (operator.kind() != Token.Kind.SYMBOL
+                || !operator.text().contains("~")
+                || pattern.kind() != Token.Kind.STRING) {
+            return last;
+        }
+        return replaceTokens(
+                first,
+                patternIndex,
+                "(" + (operator.text().startsWith("!") ? "NOT " : "") + "REGEXP_LIKE(" + getSource(first, last) + ", "
+                        + quoteText((operator.text().endsWith("*") ? "(?i)" : "") + pattern.text()) + "))");
+    }
 
-private int translateCall(int first, String name, int openIndex) {
-int closeIndex = groupEnds[openIndex];
-String constant = CONSTANT_FUNCTIONS.get(name);
-if (constant != null) { return replaceTokens(first, closeIndex, constant); }
-switch (name) {
-case "operator" -> { return matches(openIndex + 1, "pg_catalog") && closeIndex == openIndex + 4 ? replaceTokens(first, closeIndex, getSource(closeIndex - 1, closeIndex - 1)) : first; }
-case "cast", "try_cast" -> castEnds.add(closeIndex);
-case "current_setting" -> {
-String value = Settings.findValue(getToken(openIndex + 1).text());
-return replaceTokens(first, closeIndex, value == null ? NULL_TEXT : quoteText(value));
-}
-case "generate_series" -> {
-if (getSource(openIndex, closeIndex).contains("current_schemas")) { return replaceTokens(first, closeIndex, "(VALUES (1))"); }
-}
-case "quote_ident" -> { return wrapFirstArgument(first, openIndex, "(", ")"); }
-case "format_type" -> { return wrapFirstArgument(first, openIndex, "(CASE", formatTypeCases(type -> type.getOid() + " THEN " + quoteText(type.getSqlName()))); }
-case "to_regtype" -> { return wrapFirstArgument(first, openIndex, "(CASE", formatTypeCases(type -> quoteText(type.getInternalName()) + " THEN " + type.getOid())); }
-default -> {}
-}
-return first < openIndex - 1 ? replaceTokens(first, openIndex - 2, "") : first;
-}
+    private int translateCall(int first, String name, int openIndex) {
+        int closeIndex = groupEnds[openIndex];
+        String constant = CONSTANT_FUNCTIONS.get(name);
+        if (constant != null) {
+            return replaceTokens(first, closeIndex, constant);
+        }
+        switch (name) {
+            case "operator" -> {
+                return matches(openIndex + 1, "pg_catalog") && closeIndex == openIndex + 4
+                        ? replaceTokens(first, closeIndex, getSource(closeIndex - 1, closeIndex - 1))
+                        : first;
+            }
+            case "cast", "try_cast" -> castEnds.add(closeIndex);
+            case "current_setting" -> {
+                String value = Settings.findValue(getToken(openIndex + 1).text());
+                return replaceTokens(first, closeIndex, value == null ? NULL_TEXT : quoteText(value));
+            }
+            case "generate_series" -> {
+                if (getSource(openIndex, closeIndex).contains("current_schemas")) {
+                    return replaceTokens(first, closeIndex, "(VALUES (1))");
+                }
+            }
+            case "quote_ident" -> {
+                return wrapFirstArgument(first, openIndex, "(", ")");
+            }
+            case "format_type" -> {
+                return wrapFirstArgument(
+                        first,
+                        openIndex,
+                        "(CASE",
+                        formatTypeCases(type -> type.getOid() + " THEN " + quoteText(type.getSqlName())));
+            }
+            case "to_regtype" -> {
+                return wrapFirstArgument(
+                        first,
+                        openIndex,
+                        "(CASE",
+                        formatTypeCases(type -> quoteText(type.getInternalName()) + " THEN " + type.getOid()));
+            }
+            default -> {}
+        }
+        return first < openIndex - 1 ? replaceTokens(first, openIndex - 2, "") : first;
+    }
 
-private static String formatTypeCases(Function<PostgresType, String> branchFormatter) { return Stream.of(PostgresType.values()).map(branchFormatter).collect(Collectors.joining(" WHEN ", "WHEN ", " END)")); }
+    private static String formatTypeCases(Function<PostgresType, String> branchFormatter) {
+        return Stream.of(PostgresType.values())
+                .map(branchFormatter)
+                .collect(Collectors.joining(" WHEN ", "WHEN ", " END)"));
+    }
 
-private int wrapFirstArgument(int first, int openIndex, String prefix, String suffix) {
-int closeIndex = groupEnds[openIndex];
-if (closeIndex == openIndex) { return first; }
-int end = openIndex + 1;
-while (end < closeIndex && !matches(end, ",")) { end = groupEnds[end] + 1; }
-replaceTokens(first, openIndex, prefix);
-translateRange(openIndex + 1, end);
-return replaceTokens(end, closeIndex, suffix);
-}
+    private int wrapFirstArgument(int first, int openIndex, String prefix, String suffix) {
+        int closeIndex = groupEnds[openIndex];
+        if (closeIndex == openIndex) {
+            return first;
+        }
+        int end = openIndex + 1;
+        while (end < closeIndex && !matches(end, ",")) {
+            end = groupEnds[end] + 1;
+        }
+        replaceTokens(first, openIndex, prefix);
+        translateRange(openIndex + 1, end);
+        return replaceTokens(end, closeIndex, suffix);
+    }
 
-/** Replaces a SELECT that inner-joins an empty catalog table by one that has no row either, since its expressions use much of PostgreSQL. */
-private int translateEmptySelect(int first) {
-if (!isEmptySelect(first)) { return first; }
-List<Integer> indexes = listOuterTokens(first);
-List<String> items = new ArrayList<>();
-for (int index : indexes) {
-if (matches(index, ",") || matches(index, "FROM")) { items.add("NULL" + (getToken(index - 1).isIdentifier() ? " AS \"" + getToken(index - 1).text().replace("\"", "\"\"") + "\"" : "")); }
-if (matches(index, "FROM")) { break; }
-}
-return replaceTokens(first, groupEnds[indexes.getLast()], "SELECT " + String.join(", ", items) + " FROM (SELECT 1) WHERE FALSE");
-}
+    /** Replaces a SELECT that inner-joins an empty catalog table by one that has no row either, since its expressions use much of PostgreSQL. */
+    private int translateEmptySelect(int first) {
+        if (!isEmptySelect(first)) {
+            return first;
+        }
+        List<Integer> indexes = listOuterTokens(first);
+        List<String> items = new ArrayList<>();
+        for (int index : indexes) {
+            if (matches(index, ",") || matches(index, "FROM")) {
+                items.add("NULL"
+                        + (getToken(index - 1).isIdentifier()
+                                ? " AS \"" + getToken(index - 1).text().replace("\"", "\"\"") + "\""
+                                : ""));
+            }
+            if (matches(index, "FROM")) {
+                break;
+            }
+        }
+        return replaceTokens(
+                first,
+                groupEnds[indexes.getLast()],
+                "SELECT " + String.join(", ", items) + " FROM (SELECT 1) WHERE FALSE");
+    }
 
-/** An aggregate has a row even without input, and the columns of {@code *} are unknown. */
-private boolean isEmptySelect(int first) {
-boolean isInFrom = false;
-boolean isEmpty = false;
-for (int index : listOuterTokens(first)) {
-if (AggregateFunctions.isAggregate(getToken(index).getUpperCaseText()) || matches(index, "*") || matches(index, "RIGHT") || matches(index, "FULL")) { return false; }
-isInFrom |= matches(index, "FROM");
-boolean precedesInnerInput = matches(index, "FROM") || matches(index, ",") || (matches(index, "JOIN") && !matches(index - 1, "LEFT") && !matches(index - 1, "OUTER"));
-isEmpty |= isInFrom && precedesInnerInput && isEmptyInput(index + 1);
-}
-return isEmpty;
-}
+    /** An aggregate has a row even without input, and the columns of {@code *} are unknown. */
+    private boolean isEmptySelect(int first) {
+        boolean isInFrom = false;
+        boolean isEmpty = false;
+        for (int index : listOuterTokens(first)) {
+            if (AggregateFunctions.isAggregate(getToken(index).getUpperCaseText())
+                    || matches(index, "*")
+                    || matches(index, "RIGHT")
+                    || matches(index, "FULL")) {
+                return false;
+            }
+            isInFrom |= matches(index, "FROM");
+            boolean precedesInnerInput = matches(index, "FROM")
+                    || matches(index, ",")
+                    || (matches(index, "JOIN") && !matches(index - 1, "LEFT") && !matches(index - 1, "OUTER"));
+            isEmpty |= isInFrom && precedesInnerInput && isEmptyInput(index + 1);
+        }
+        return isEmpty;
+    }
 
-private boolean isEmptyInput(int index) {
-if (matches(index, "(") && matches(index + 1, "SELECT")) { return isEmptySelect(index + 1) && groupEnds[listOuterTokens(index + 1).getLast()] + 1 == groupEnds[index]; }
-Token table = getToken(skipCatalogName(index));
-return table.isIdentifier() && SystemTables.isAlwaysEmpty(table.getLowerCaseText());
-}
+    private boolean isEmptyInput(int index) {
+        if (matches(index, "(") && matches(index + 1, "SELECT")) {
+            return isEmptySelect(index + 1)
+                    && groupEnds[listOuterTokens(index + 1).getLast()] + 1 == groupEnds[index];
+        }
+        Token table = getToken(skipCatalogName(index));
+        return table.isIdentifier() && SystemTables.isAlwaysEmpty(table.getLowerCaseText());
+    }
 
-/** Returns the indexes of the tokens of one SELECT after its keyword, without those in parentheses. */
-private List<Integer> listOuterTokens(int first) {
-return IntStream.iterate(first + 1, index -> index < tokens.size() - 1 && SELECT_DELIMITERS.stream().noneMatch(getToken(index)::matches), index -> groupEnds[index] + 1).boxed().toList();
-}
+    /** Returns the indexes of the tokens of one SELECT after its keyword, without those in parentheses. */
+    private List<Integer> listOuterTokens(int first) {
+        return IntStream.iterate(
+                        first + 1,
+                        index -> index < tokens.size() - 1
+                                && SELECT_DELIMITERS.stream().noneMatch(getToken(index)::matches),
+                        index -> groupEnds[index] + 1)
+                .boxed()
+                .toList();
+    }
 
-private int replaceTokens(int first, int last, String replacement) {
-if (getToken(first).startOffset() < copiedOffset) { throw getToken(first).position().createError("syntax error at " + getToken(first).formatForMessage()); }
-output.append(text, copiedOffset, getToken(first).startOffset()).append(' ').append(replacement).append(' ').repeat('\n', (int) getSource(first, last).chars().filter(character -> character == '\n').count());
-copiedOffset = getToken(last).endOffset();
-return last;
-}
+    private int replaceTokens(int first, int last, String replacement) {
+        if (getToken(first).startOffset() < copiedOffset) {
+            throw getToken(first)
+                    .position()
+                    .createError("syntax error at " + getToken(first).formatForMessage());
+        }
+        output.append(text, copiedOffset, getToken(first).startOffset())
+                .append(' ')
+                .append(replacement)
+                .append(' ')
+                .repeat('\n', (int) getSource(first, last)
+                        .chars()
+                        .filter(character -> character == '\n')
+                        .count());
+        copiedOffset = getToken(last).endOffset();
+        return last;
+    }
 
-private String getSource(int first, int last) { return text.substring(getToken(first).startOffset(), getToken(last).endOffset()); }
+    private String getSource(int first, int last) {
+        return text.substring(getToken(first).startOffset(), getToken(last).endOffset());
+    }
 
-private int skipCatalogName(int index) { return matches(index, "pg_catalog") && matches(index + 1, ".") ? index + 2 : index; }
+    private int skipCatalogName(int index) {
+        return matches(index, "pg_catalog") && matches(index + 1, ".") ? index + 2 : index;
+    }
 
-private boolean matches(int index, String keywordOrSymbol) { return getToken(index).matches(keywordOrSymbol); }
+    private boolean matches(int index, String keywordOrSymbol) {
+        return getToken(index).matches(keywordOrSymbol);
+    }
 
-/** Returns the END token for an index outside the text. */
-private Token getToken(int index) { return index >= 0 && index < tokens.size() ? tokens.get(index) : tokens.getLast(); }
+    /** Returns the END token for an index outside the text. */
+    private Token getToken(int index) {
+        return index >= 0 && index < tokens.size() ? tokens.get(index) : tokens.getLast();
+    }
 
-private static String quoteText(String value) { return "'" + value.replace("'", "''") + "'"; }
+    private static String quoteText(String value) {
+        return "'" + value.replace("'", "''") + "'";
+    }
 
-/** The lexer ends a string at a quote after a backslash, so that escape is refused, like those that Java reads differently. */
-private static String unescapeText(Token string) {
-if (string.text().replaceAll("\\\\[\\\\bfnrt]", "").contains("\\")) { throw string.position().createError("an E string supports only the escapes \\\\, \\b, \\f, \\n, \\r and \\t"); }
-return string.text().translateEscapes();
-}
+    /** The lexer ends a string at a quote after a backslash, so that escape is refused, like those that Java reads differently. */
+    private static String unescapeText(Token string) {
+        if (string.text().replaceAll("\\\\[\\\\bfnrt]", "").contains("\\")) {
+            throw string.position()
+                    .createError("an E string supports only the escapes \\\\, \\b, \\f, \\n, \\r and \\t");
+        }
+        return string.text().translateEscapes();
+    }
 }

@@ -1,72 +1,99 @@
 package org.australis.server.postgres;
 
-import org.australis.client.AustralisClient;
-import org.australis.core.AustralisException;
-import java.io.BufferedOutputStream;
-import java.util.concurrent.CompletableFuture;
-import org.australis.client.json.EventJsonWriter;
-import org.australis.core.io.Futures;
-import java.io.IOException;
-import org.australis.core.wire.Json;
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.List;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.client.AustralisClient;
+import org.australis.client.Subscriber;
+import org.australis.client.json.EventJsonWriter;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.RecordCursor;
-import org.australis.client.Subscriber;
-import org.australis.core.value.TimestampParser;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.TimestampParser;
+import org.australis.core.wire.Json;
 import org.australis.sql.syntax.Token;
 import org.australis.sql.syntax.TokenCursor;
-import java.io.UncheckedIOException;
 
 /** {@code COPY (SUBSCRIBE query [FROM 'time'] [UNTIL 'time']) TO STDOUT}, whose data is the JSON Lines of the HTTP API. */
 record EventCopy(String queryName, RecordCursor cursor) {
-private static final int MAX_MESSAGE_BYTES = 64 << 10;
+    private static final int MAX_MESSAGE_BYTES = 64 << 10;
 
-/** Parses the tokens after COPY. */
-static EventCopy parseStatement(TokenCursor tokens) {
-List.of("(", "SUBSCRIBE").forEach(tokens::expectToken);
-String name = tokens.readIdentifier("a query name").getLowerCaseText();
-long from = tokens.acceptTokens("FROM") ? readTime(tokens) : Timestamps.BEGINNING;
-long until = tokens.acceptTokens("UNTIL") ? readTime(tokens) : Timestamps.END;
-if (from >= until) { throw tokens.peekToken().position().createError("FROM must be before UNTIL"); }
-List.of(")", "TO", "STDOUT").forEach(tokens::expectToken);
-if (!tokens.isAtEnd()) { throw tokens.createSyntaxError("';'"); }
-return new EventCopy(name, new RecordCursor(RecordCursor.ANY_QUERY, from, until));
-}
+    /** Parses the tokens after COPY. */
+    static EventCopy parseStatement(TokenCursor tokens) {
+        List.of("(", "SUBSCRIBE").forEach(tokens::expectToken);
+        String name = tokens.readIdentifier("a query name").getLowerCaseText();
+        long from = tokens.acceptTokens("FROM") ? readTime(tokens) : Timestamps.BEGINNING;
+        long until = tokens.acceptTokens("UNTIL") ? readTime(tokens) : Timestamps.END;
+        if (from >= until) {
+            throw tokens.peekToken().position().createError("FROM must be before UNTIL");
+        }
+        List.of(")", "TO", "STDOUT").forEach(tokens::expectToken);
+        if (!tokens.isAtEnd()) {
+            throw tokens.createSyntaxError("';'");
+        }
+        return new EventCopy(name, new RecordCursor(RecordCursor.ANY_QUERY, from, until));
+    }
 
-/** Returns the command tag. */
-String sendEvents(AustralisClient client, MessageSender sender, CompletableFuture<?> cancellation) {
-try (Subscriber subscriber = client.subscribe(queryName, cursor)) {
-Futures.addCallbacks(cancellation, _ -> subscriber.close(), _ -> subscriber.close());
-var _ = subscriber.getQuery();
-sender.sendMessage('H', body -> body.writeByte(0).writeShort(1).writeShort(0));
-JsonGenerator generator = Json.MAPPER.createGenerator(new BufferedOutputStream(new CopyStream(sender, subscriber), MAX_MESSAGE_BYTES));
-EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
-for (long eventCount = 0; subscriber.hasNext() && !cancellation.isDone(); ) {
-QueryEvent event = subscriber.next().clipAt(cursor.until());
-if (event != null) { writer.writeEvent(event); generator.writeRaw('\n'); generator.flush(); eventCount++; }
-if (event instanceof QueryEvent.Stable stable && stable.to() == cursor.until()) { sender.sendMessage('c'); return "COPY " + eventCount; }
-}
-throw cancellation.isDone() ? new Portal.CancelledException() : new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping");
-} catch (IOException exception) { throw new UncheckedIOException(exception); }
-}
+    /** Returns the command tag. */
+    String sendEvents(AustralisClient client, MessageSender sender, CompletableFuture<?> cancellation) {
+        try (Subscriber subscriber = client.subscribe(queryName, cursor)) {
+            Futures.addCallbacks(cancellation, _ -> subscriber.close(), _ -> subscriber.close());
+            var _ = subscriber.getQuery();
+            sender.sendMessage('H', body -> body.writeByte(0).writeShort(1).writeShort(0));
+            JsonGenerator generator = Json.MAPPER.createGenerator(
+                    new BufferedOutputStream(new CopyStream(sender, subscriber), MAX_MESSAGE_BYTES));
+            EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
+            for (long eventCount = 0; subscriber.hasNext() && !cancellation.isDone(); ) {
+                QueryEvent event = subscriber.next().clipAt(cursor.until());
+                if (event != null) {
+                    writer.writeEvent(event);
+                    generator.writeRaw('\n');
+                    generator.flush();
+                    eventCount++;
+                }
+                if (event instanceof QueryEvent.Stable stable && stable.to() == cursor.until()) {
+                    sender.sendMessage('c');
+                    return "COPY " + eventCount;
+                }
+            }
+            throw cancellation.isDone()
+                    ? new Portal.CancelledException()
+                    : new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping");
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
 
-private static long readTime(TokenCursor tokens) {
-Token time = tokens.readValue("a timestamp in quotes");
-return time.position().locateErrors(() -> TimestampParser.parseTimestamp(time.text()));
-}
+    private static long readTime(TokenCursor tokens) {
+        Token time = tokens.readValue("a timestamp in quotes");
+        return time.position().locateErrors(() -> TimestampParser.parseTimestamp(time.text()));
+    }
 
-/** Sends each write as one message. A client that does not read is disconnected if other subscribers need its memory. */
-private static final class CopyStream extends OutputStream {
-private final MessageSender sender;
-private final Subscriber subscriber;
+    /** Sends each write as one message. A client that does not read is disconnected if other subscribers need its memory. */
+    private static final class CopyStream extends OutputStream {
+        private final MessageSender sender;
+        private final Subscriber subscriber;
 
-CopyStream(MessageSender sender, Subscriber subscriber) { this.sender = sender; this.subscriber = subscriber; }
+        CopyStream(MessageSender sender, Subscriber subscriber) {
+            this.sender = sender;
+            this.subscriber = subscriber;
+        }
 
-@Override public void write(int value) { write(new byte[] {(byte) value}, 0, 1); }
+        @Override
+        public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
 
-@Override public void write(byte[] bytes, int offset, int length) { sender.sendMessage('d', body -> body.writeBytes(bytes, offset, length)); sender.flush(() -> !subscriber.isDelayingOthers()); }
-}
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            sender.sendMessage('d', body -> body.writeBytes(bytes, offset, length));
+            sender.flush(() -> !subscriber.isDelayingOthers());
+        }
+    }
 }

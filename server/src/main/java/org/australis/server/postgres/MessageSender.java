@@ -1,102 +1,147 @@
 package org.australis.server.postgres;
 
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import java.util.function.Consumer;
 import java.io.IOException;
-import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
-import org.australis.server.select.PostgresType;
-import org.australis.core.schema.Schema;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.australis.server.select.SystemTables;
-import java.util.concurrent.TimeUnit;
 import java.io.UncheckedIOException;
-import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
+import org.australis.server.select.PostgresType;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the messages to one client. A write blocks while the client does not read, and throws {@link UncheckedIOException} once it has left. */
 final class MessageSender {
-private static final int BUFFER_BYTES = 64 << 10;
-private static final long WRITE_TIMEOUT_SECONDS = 600;
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final long WRITE_TIMEOUT_SECONDS = 600;
 
-private final Channel channel;
-private ByteBuf buffer = createBuffer();
+    private final Channel channel;
+    private ByteBuf buffer = createBuffer();
 
-MessageSender(Channel channel) { this.channel = channel; }
+    MessageSender(Channel channel) {
+        this.channel = channel;
+    }
 
-void sendMessage(char type) { sendMessage(type, _ -> {}); }
+    void sendMessage(char type) {
+        sendMessage(type, _ -> {});
+    }
 
-void sendMessage(char type, Consumer<ByteBuf> bodyWriter) {
-int start = buffer.writerIndex();
-try { bodyWriter.accept(buffer.writeByte(type).writeInt(0)); } catch (RuntimeException exception) { buffer.writerIndex(start); throw exception; }
-buffer.setInt(start + 1, buffer.writerIndex() - start - 1);
-}
+    void sendMessage(char type, Consumer<ByteBuf> bodyWriter) {
+        int start = buffer.writerIndex();
+        try {
+            bodyWriter.accept(buffer.writeByte(type).writeInt(0));
+        } catch (RuntimeException exception) {
+            buffer.writerIndex(start);
+            throw exception;
+        }
+        buffer.setInt(start + 1, buffer.writerIndex() - start - 1);
+    }
 
-void sendStrings(char type, String... values) { sendMessage(type, body -> Stream.of(values).forEach(value -> writeString(body, value))); }
+    void sendStrings(char type, String... values) {
+        sendMessage(type, body -> Stream.of(values).forEach(value -> writeString(body, value)));
+    }
 
-void sendError(AustralisException error, boolean isFatal) {
-String severity = isFatal ? "FATAL" : "ERROR";
-sendStrings('E', "S" + severity, "V" + severity, "C" + getSqlState(error), "M" + error.getMessage(), "");
-}
+    void sendError(AustralisException error, boolean isFatal) {
+        String severity = isFatal ? "FATAL" : "ERROR";
+        sendStrings('E', "S" + severity, "V" + severity, "C" + getSqlState(error), "M" + error.getMessage(), "");
+    }
 
-void sendNotice(String message) { sendStrings('N', "SNOTICE", "VNOTICE", "C00000", "M" + message, ""); }
+    void sendNotice(String message) {
+        sendStrings('N', "SNOTICE", "VNOTICE", "C00000", "M" + message, "");
+    }
 
-/** {@code schema} is null for a statement without rows. {@code isBinary} tests the format of a column. */
-void sendRowDescription(@Nullable Schema schema, IntPredicate isBinary) {
-if (schema == null) { sendMessage('n'); return; }
-sendMessage('T', body -> {
-body.writeShort(schema.size());
-for (int column = 0; column < schema.size(); column++) {
-PostgresType type = PostgresType.fromDataType(schema.getType(column));
-writeString(body, schema.getField(column).name());
-body.writeInt(0).writeShort(0).writeInt(type.getOid()).writeShort(type.getLength()).writeInt(-1).writeShort(isBinary.test(column) ? 1 : 0);
-}
-});
-}
+    /** {@code schema} is null for a statement without rows. {@code isBinary} tests the format of a column. */
+    void sendRowDescription(@Nullable Schema schema, IntPredicate isBinary) {
+        if (schema == null) {
+            sendMessage('n');
+            return;
+        }
+        sendMessage('T', body -> {
+            body.writeShort(schema.size());
+            for (int column = 0; column < schema.size(); column++) {
+                PostgresType type = PostgresType.fromDataType(schema.getType(column));
+                writeString(body, schema.getField(column).name());
+                body.writeInt(0)
+                        .writeShort(0)
+                        .writeInt(type.getOid())
+                        .writeShort(type.getLength())
+                        .writeInt(-1)
+                        .writeShort(isBinary.test(column) ? 1 : 0);
+            }
+        });
+    }
 
-void sendRow(Schema schema, Batch rows, int row, IntPredicate isBinary) {
-sendMessage('D', body -> {
-body.writeShort(schema.size());
-for (int column = 0; column < schema.size(); column++) {
-Object value = Values.readObject(rows.getColumn(column), row, schema.getType(column));
-int start = body.writeInt(-1).writerIndex();
-if (value != null) {
-ValueCodec.writeValue(body, value, isBinary.test(column));
-body.setInt(start - Integer.BYTES, body.writerIndex() - start);
-}
-}
-});
-flushIfFull();
-}
+    void sendRow(Schema schema, Batch rows, int row, IntPredicate isBinary) {
+        sendMessage('D', body -> {
+            body.writeShort(schema.size());
+            for (int column = 0; column < schema.size(); column++) {
+                Object value = Values.readObject(rows.getColumn(column), row, schema.getType(column));
+                int start = body.writeInt(-1).writerIndex();
+                if (value != null) {
+                    ValueCodec.writeValue(body, value, isBinary.test(column));
+                    body.setInt(start - Integer.BYTES, body.writerIndex() - start);
+                }
+            }
+        });
+        flushIfFull();
+    }
 
-void flushIfFull() { if (buffer.readableBytes() >= BUFFER_BYTES) { flush(); } }
+    void flushIfFull() {
+        if (buffer.readableBytes() >= BUFFER_BYTES) {
+            flush();
+        }
+    }
 
-void flush() { flush(() -> true); }
+    void flush() {
+        flush(() -> true);
+    }
 
-/** Waits for the client only while {@code mayWait} holds. */
-void flush(BooleanSupplier mayWait) {
-ChannelFuture write = channel.writeAndFlush(buffer);
-buffer = createBuffer();
-for (int second = 0; !write.awaitUninterruptibly(1, TimeUnit.SECONDS); second++) {
-if (second >= WRITE_TIMEOUT_SECONDS || !mayWait.getAsBoolean()) { throw new UncheckedIOException(new IOException("the client does not read")); }
-}
-if (!write.isSuccess()) { throw new UncheckedIOException(new IOException("cannot write to the client", write.cause())); }
-}
+    /** Waits for the client only while {@code mayWait} holds. */
+    void flush(BooleanSupplier mayWait) {
+        ChannelFuture write = channel.writeAndFlush(buffer);
+        buffer = createBuffer();
+        for (int second = 0; !write.awaitUninterruptibly(1, TimeUnit.SECONDS); second++) {
+            if (second >= WRITE_TIMEOUT_SECONDS || !mayWait.getAsBoolean()) {
+                throw new UncheckedIOException(new IOException("the client does not read"));
+            }
+        }
+        if (!write.isSuccess()) {
+            throw new UncheckedIOException(new IOException("cannot write to the client", write.cause()));
+        }
+    }
 
-static void writeString(ByteBuf body, String value) { body.writeCharSequence(value.replace('\0', '\uFFFD'), StandardCharsets.UTF_8); body.writeByte(0); }
+    static void writeString(ByteBuf body, String value) {
+        body.writeCharSequence(value.replace('\0', '\uFFFD'), StandardCharsets.UTF_8);
+        body.writeByte(0);
+    }
 
-/** An unpooled heap buffer needs no release. */
-private static ByteBuf createBuffer() { return Unpooled.buffer(); }
+    /** An unpooled heap buffer needs no release. */
+    private static ByteBuf createBuffer() {
+        return Unpooled.buffer();
+    }
 
-private static String getSqlState(AustralisException error) {
-return error instanceof Portal.CancelledException ? "57014" : switch (error.code()) {
-case INVALID -> "42000"; case NOT_FOUND -> "42704"; case CONFLICT, TRIMMED, RESTORED -> "55000"; case UNAUTHORIZED -> "28P01"; case FORBIDDEN -> "42501"; case LIMIT_EXCEEDED -> "54000"; case UNAVAILABLE -> "58000"; case CORRUPT -> "08P01"; case INTERNAL -> "XX000";
-};
-}
+    private static String getSqlState(AustralisException error) {
+        return error instanceof Portal.CancelledException
+                ? "57014"
+                : switch (error.code()) {
+                    case INVALID -> "42000";
+                    case NOT_FOUND -> "42704";
+                    case CONFLICT, TRIMMED, RESTORED -> "55000";
+                    case UNAUTHORIZED -> "28P01";
+                    case FORBIDDEN -> "42501";
+                    case LIMIT_EXCEEDED -> "54000";
+                    case UNAVAILABLE -> "58000";
+                    case CORRUPT -> "08P01";
+                    case INTERNAL -> "XX000";
+                };
+    }
 }

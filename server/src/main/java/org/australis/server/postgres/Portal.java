@@ -1,69 +1,99 @@
 package org.australis.server.postgres;
 
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.australis.core.io.Futures;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Futures;
 import org.australis.core.schema.Schema;
 import org.australis.server.select.SelectCursor;
+import org.jspecify.annotations.Nullable;
 
 /** One execution of a command, whose rows a client can fetch in several parts. */
 final class Portal implements AutoCloseable {
-private final Command command;
-private final IntPredicate isBinary;
-private @Nullable SelectCursor cursor;
-private Batch rows = Batch.EMPTY;
-private int rowIndex;
-private boolean isFinished;
+    private final Command command;
+    private final IntPredicate isBinary;
+    private @Nullable SelectCursor cursor;
+    private Batch rows = Batch.EMPTY;
+    private int rowIndex;
+    private boolean isFinished;
 
-/** The error of a statement that a cancellation request has ended. */
-static final class CancelledException extends AustralisException {
-private static final long serialVersionUID = 1L;
+    /** The error of a statement that a cancellation request has ended. */
+    static final class CancelledException extends AustralisException {
+        private static final long serialVersionUID = 1L;
 
-CancelledException() { super(Code.UNAVAILABLE, "canceling statement due to user request"); }
-}
+        CancelledException() {
+            super(Code.UNAVAILABLE, "canceling statement due to user request");
+        }
+    }
 
-/** {@code isBinary} tests the format of a result column. */
-Portal(Command command, IntPredicate isBinary) {
-this.command = command; this.isBinary = isBinary;
-if (command instanceof Command.Listing listing) { rows = listing.rows(); }
-}
+    /** {@code isBinary} tests the format of a result column. */
+    Portal(Command command, IntPredicate isBinary) {
+        this.command = command;
+        this.isBinary = isBinary;
+        if (command instanceof Command.Listing listing) {
+            rows = listing.rows();
+        }
+    }
 
-void describe(MessageSender sender) { sender.sendRowDescription(command.findSchema(), isBinary); }
+    void describe(MessageSender sender) {
+        sender.sendRowDescription(command.findSchema(), isBinary);
+    }
 
-/** Sends up to {@code maxRowCount} further rows, and whether those were the last. A completion of {@code cancellation} ends a SELECT. */
-void execute(MessageSender sender, long maxRowCount, CompletableFuture<?> cancellation) {
-if (command instanceof Command.Action action) {
-if (isFinished) { throw AustralisException.invalid("the portal has already run"); }
-isFinished = true;
-String tag = action.action().get();
-if (tag.isEmpty()) { sender.sendMessage('I'); } else { sender.sendStrings('C', tag); }
-return;
-}
-if (command instanceof Command.Select select && !isFinished) {
-SelectCursor current = cursor != null ? cursor : select.select().openCursor();
-cursor = current;
-Futures.addCallbacks(cancellation, _ -> current.cancel(new CancelledException()), current::cancel);
-}
-Schema schema = Objects.requireNonNull(command.findSchema());
-long rowCount = 0;
-for (; rowCount < maxRowCount && awaitRow(sender); rowCount++) { sender.sendRow(schema, rows, rowIndex++, isBinary); }
-if (isFinished) { sender.sendStrings('C', "SELECT " + rowCount); } else { sender.sendMessage('s'); }
-}
+    /** Sends up to {@code maxRowCount} further rows, and whether those were the last. A completion of {@code cancellation} ends a SELECT. */
+    void execute(MessageSender sender, long maxRowCount, CompletableFuture<?> cancellation) {
+        if (command instanceof Command.Action action) {
+            if (isFinished) {
+                throw AustralisException.invalid("the portal has already run");
+            }
+            isFinished = true;
+            String tag = action.action().get();
+            if (tag.isEmpty()) {
+                sender.sendMessage('I');
+            } else {
+                sender.sendStrings('C', tag);
+            }
+            return;
+        }
+        if (command instanceof Command.Select select && !isFinished) {
+            SelectCursor current = cursor != null ? cursor : select.select().openCursor();
+            cursor = current;
+            Futures.addCallbacks(cancellation, _ -> current.cancel(new CancelledException()), current::cancel);
+        }
+        Schema schema = Objects.requireNonNull(command.findSchema());
+        long rowCount = 0;
+        for (; rowCount < maxRowCount && awaitRow(sender); rowCount++) {
+            sender.sendRow(schema, rows, rowIndex++, isBinary);
+        }
+        if (isFinished) {
+            sender.sendStrings('C', "SELECT " + rowCount);
+        } else {
+            sender.sendMessage('s');
+        }
+    }
 
-@Override public void close() { if (cursor != null) { cursor.close(); } }
+    @Override
+    public void close() {
+        if (cursor != null) {
+            cursor.close();
+        }
+    }
 
-private boolean awaitRow(MessageSender sender) {
-if (rowIndex == rows.rowCount() && cursor != null && !isFinished) {
-try { rows = cursor.readBatch().join(); } catch (CompletionException exception) { throw Futures.unwrapError(exception); }
-rowIndex = 0;
-if (rows.isEmpty() && !cursor.getCompleteness().isEmpty()) { sender.sendNotice(cursor.getCompleteness()); }
-}
-isFinished = rowIndex == rows.rowCount();
-return !isFinished;
-}
+    private boolean awaitRow(MessageSender sender) {
+        if (rowIndex == rows.rowCount() && cursor != null && !isFinished) {
+            try {
+                rows = cursor.readBatch().join();
+            } catch (CompletionException exception) {
+                throw Futures.unwrapError(exception);
+            }
+            rowIndex = 0;
+            if (rows.isEmpty() && !cursor.getCompleteness().isEmpty()) {
+                sender.sendNotice(cursor.getCompleteness());
+            }
+        }
+        isFinished = rowIndex == rows.rowCount();
+        return !isFinished;
+    }
 }

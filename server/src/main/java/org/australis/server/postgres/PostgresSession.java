@@ -1,226 +1,342 @@
 package org.australis.server.postgres;
 
-import java.util.ArrayList;
-import org.australis.core.AustralisException;
-import java.nio.ByteBuffer;
 import io.netty.channel.Channel;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import org.australis.engine.plan.Expression;
-import org.australis.core.io.Futures;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.List;
-import org.australis.server.api.LocalNode;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.australis.transport.MemoryBudget;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import org.australis.server.select.PostgresType;
-import org.australis.protocol.security.Principal;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.schema.Schema;
+import org.australis.core.value.Values;
+import org.australis.engine.plan.Expression;
+import org.australis.protocol.security.Principal;
+import org.australis.server.api.LocalNode;
+import org.australis.server.select.PostgresType;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.TokenCursor;
-import java.io.UncheckedIOException;
-import org.australis.core.value.Values;
+import org.australis.transport.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers the simple and the extended queries of one authenticated connection. */
 final class PostgresSession {
-private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSession.class);
-/** A text, its tokens and what is bound from them. */
-private static final int BOUND_BYTES_PER_CHARACTER = 128;
-private static final int ENTRY_OVERHEAD_BYTES = 1 << 10;
-private static final int MAX_ENTRY_COUNT = 1000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSession.class);
+    /** A text, its tokens and what is bound from them. */
+    private static final int BOUND_BYTES_PER_CHARACTER = 128;
 
-private final Principal principal;
-private final Channel channel;
-private final MessageSender sender;
-private final MemoryBudget budget;
-private final CommandParser parser;
-private final Map<String, PreparedStatement> statements = new HashMap<>();
-private final Map<String, OpenPortal> portals = new HashMap<>();
-/** Ends the statement of the current message. */
-private volatile CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
-private boolean skipsUntilSync;
+    private static final int ENTRY_OVERHEAD_BYTES = 1 << 10;
+    private static final int MAX_ENTRY_COUNT = 1000;
 
-private record PreparedStatement(SqlText text, List<Integer> parameterOids, MemoryBudget.Reservation reservation, @Nullable Schema describedSchema) {}
+    private final Principal principal;
+    private final Channel channel;
+    private final MessageSender sender;
+    private final MemoryBudget budget;
+    private final CommandParser parser;
+    private final Map<String, PreparedStatement> statements = new HashMap<>();
+    private final Map<String, OpenPortal> portals = new HashMap<>();
+    /** Ends the statement of the current message. */
+    private volatile CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
 
-private record OpenPortal(Portal portal, MemoryBudget.Reservation reservation) {}
+    private boolean skipsUntilSync;
 
-PostgresSession(LocalNode node, Principal principal, Channel channel, MessageSender sender, MemoryBudget budget) {
-this.principal = principal; this.channel = channel; this.sender = sender; this.budget = budget;
-parser = new CommandParser(node, this, sender);
-}
+    private record PreparedStatement(
+            SqlText text,
+            List<Integer> parameterOids,
+            MemoryBudget.Reservation reservation,
+            @Nullable Schema describedSchema) {}
 
-void serveMessages(MessageReceiver receiver) throws InterruptedException {
-channel.closeFuture().addListener(_ -> cancelStatement());
-try {
-sendReady();
-for (FrontendMessage message = receiver.takeMessage(); message.type() != 'X'; message = receiver.takeMessage()) {
-if (!skipsUntilSync) { handleOrReport(message); }
-if (message.type() == 'S' || (message.type() == 'Q' && !skipsUntilSync)) { sendReady(); }
-sender.flushIfFull();
-}
-} finally { closePortals(); closeStatements(); }
-}
+    private record OpenPortal(Portal portal, MemoryBudget.Reservation reservation) {}
 
-/** Any thread may call it. */
-void cancelStatement() { cancellation.complete(true); }
+    PostgresSession(LocalNode node, Principal principal, Channel channel, MessageSender sender, MemoryBudget budget) {
+        this.principal = principal;
+        this.channel = channel;
+        this.sender = sender;
+        this.budget = budget;
+        parser = new CommandParser(node, this, sender);
+    }
 
-CompletableFuture<Boolean> getCancellation() { return cancellation; }
+    void serveMessages(MessageReceiver receiver) throws InterruptedException {
+        channel.closeFuture().addListener(_ -> cancelStatement());
+        try {
+            sendReady();
+            for (FrontendMessage message = receiver.takeMessage();
+                    message.type() != 'X';
+                    message = receiver.takeMessage()) {
+                if (!skipsUntilSync) {
+                    handleOrReport(message);
+                }
+                if (message.type() == 'S' || (message.type() == 'Q' && !skipsUntilSync)) {
+                    sendReady();
+                }
+                sender.flushIfFull();
+            }
+        } finally {
+            closePortals();
+            closeStatements();
+        }
+    }
 
-Principal getPrincipal() { return principal; }
+    /** Any thread may call it. */
+    void cancelStatement() {
+        cancellation.complete(true);
+    }
 
-Channel getChannel() { return channel; }
+    CompletableFuture<Boolean> getCancellation() {
+        return cancellation;
+    }
 
-void closeStatement(String name) {
-PreparedStatement statement = statements.remove(name);
-if (statement != null) { statement.reservation().close(); }
-}
+    Principal getPrincipal() {
+        return principal;
+    }
 
-void closeStatements() { List.copyOf(statements.keySet()).forEach(this::closeStatement); }
+    Channel getChannel() {
+        return channel;
+    }
 
-private void closePortals() { List.copyOf(portals.keySet()).forEach(this::closePortal); }
+    void closeStatement(String name) {
+        PreparedStatement statement = statements.remove(name);
+        if (statement != null) {
+            statement.reservation().close();
+        }
+    }
 
-private void closePortal(String name) {
-OpenPortal open = portals.remove(name);
-if (open != null) { open.portal().close(); open.reservation().close(); }
-}
+    void closeStatements() {
+        List.copyOf(statements.keySet()).forEach(this::closeStatement);
+    }
 
-private void sendReady() {
-skipsUntilSync = false;
-cancellation = new CompletableFuture<>();
-if (!parser.isInTransaction()) { closePortals(); }
-sender.sendMessage('Z', body -> body.writeByte(parser.isInTransaction() ? 'T' : 'I'));
-sender.flush();
-}
+    private void closePortals() {
+        List.copyOf(portals.keySet()).forEach(this::closePortal);
+    }
 
-private void handleOrReport(FrontendMessage message) {
-try { handleMessage(message); } catch (UncheckedIOException disconnection) { throw disconnection; } catch (RuntimeException exception) {
-if (!(exception instanceof AustralisException)) { LOGGER.error("A PostgreSQL message of type {} has failed", (int) message.type(), exception); }
-sender.sendError(Futures.unwrapError(exception), false);
-sender.flush();
-skipsUntilSync = message.type() != 'Q';
-}
-}
+    private void closePortal(String name) {
+        OpenPortal open = portals.remove(name);
+        if (open != null) {
+            open.portal().close();
+            open.reservation().close();
+        }
+    }
 
-private void handleMessage(FrontendMessage message) {
-switch (message.type()) {
-case 'Q' -> runSimpleQuery(message.readString());
-case 'P' -> parseStatement(message);
-case 'B' -> bindPortal(message);
-case 'D' -> { if (message.readByte() == 'S') { describeStatement(message.readString()); } else { getEntry(portals, "portal", message.readString()).portal().describe(sender); } }
-case 'E' -> {
-Portal portal = getEntry(portals, "portal", message.readString()).portal();
-int maxRowCount = message.readInt();
-portal.execute(sender, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, cancellation);
-}
-case 'C' -> {
-if (message.readByte() == 'S') { closeStatement(message.readString()); } else { closePortal(message.readString()); }
-sender.sendMessage('3');
-}
-case 'H' -> sender.flush();
-case 'S' -> {}
-default -> throw AustralisException.corrupt("message type " + (int) message.type() + " is not supported");
-}
-}
+    private void sendReady() {
+        skipsUntilSync = false;
+        cancellation = new CompletableFuture<>();
+        if (!parser.isInTransaction()) {
+            closePortals();
+        }
+        sender.sendMessage('Z', body -> body.writeByte(parser.isInTransaction() ? 'T' : 'I'));
+        sender.flush();
+    }
 
-private void runSimpleQuery(String script) {
-try (MemoryBudget.Reservation _ = budget.reserveBytes((long) BOUND_BYTES_PER_CHARACTER * script.length())) {
-for (SqlText text : splitStatements(script)) {
-if (cancellation.isDone()) { throw new Portal.CancelledException(); }
-Command command = parser.parseCommand(text, List.of());
-try (Portal portal = new Portal(command, _ -> false)) {
-if (command.findSchema() != null) { portal.describe(sender); }
-portal.execute(sender, Long.MAX_VALUE, cancellation);
-}
-sender.flushIfFull();
-}
-}
-}
+    private void handleOrReport(FrontendMessage message) {
+        try {
+            handleMessage(message);
+        } catch (UncheckedIOException disconnection) {
+            throw disconnection;
+        } catch (RuntimeException exception) {
+            if (!(exception instanceof AustralisException)) {
+                LOGGER.error("A PostgreSQL message of type {} has failed", (int) message.type(), exception);
+            }
+            sender.sendError(Futures.unwrapError(exception), false);
+            sender.flush();
+            skipsUntilSync = message.type() != 'Q';
+        }
+    }
 
-private void parseStatement(FrontendMessage message) {
-String name = message.readString();
-List<SqlText> texts = splitStatements(message.readString());
-List<Integer> oids = new ArrayList<>(message.readList(message::readInt));
-if (texts.size() > 1) { throw texts.get(1).start().createError("a prepared statement cannot have several statements"); }
-for (TokenCursor tokens = new TokenCursor(texts.getFirst()); !tokens.isAtEnd(); ) { oids.addAll(Collections.nCopies(Math.max(0, tokens.readToken().getParameterNumber() - oids.size()), 0)); }
-closeStatement(requireNewName(statements, "prepared statement", name));
-statements.put(name, new PreparedStatement(texts.getFirst(), oids, budget.reserveBytes(ENTRY_OVERHEAD_BYTES + 2L * message.body().capacity() + 16L * oids.size()), null));
-sender.sendMessage('1');
-}
+    private void handleMessage(FrontendMessage message) {
+        switch (message.type()) {
+            case 'Q' -> runSimpleQuery(message.readString());
+            case 'P' -> parseStatement(message);
+            case 'B' -> bindPortal(message);
+            case 'D' -> {
+                if (message.readByte() == 'S') {
+                    describeStatement(message.readString());
+                } else {
+                    getEntry(portals, "portal", message.readString()).portal().describe(sender);
+                }
+            }
+            case 'E' -> {
+                Portal portal =
+                        getEntry(portals, "portal", message.readString()).portal();
+                int maxRowCount = message.readInt();
+                portal.execute(sender, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, cancellation);
+            }
+            case 'C' -> {
+                if (message.readByte() == 'S') {
+                    closeStatement(message.readString());
+                } else {
+                    closePortal(message.readString());
+                }
+                sender.sendMessage('3');
+            }
+            case 'H' -> sender.flush();
+            case 'S' -> {}
+            default -> throw AustralisException.corrupt("message type " + (int) message.type() + " is not supported");
+        }
+    }
 
-private void describeStatement(String name) {
-PreparedStatement statement = getEntry(statements, "prepared statement", name);
-Schema schema;
-try (MemoryBudget.Reservation _ = budget.reserveBytes((long) BOUND_BYTES_PER_CHARACTER * statement.text().text().length())) {
-schema = parser.describeColumns(statement.text(), statement.parameterOids().stream().map(oid -> ValueCodec.readParameter(oid, Optional.empty(), false)).toList());
-}
-statements.put(name, new PreparedStatement(statement.text(), statement.parameterOids(), statement.reservation(), schema));
-sender.sendMessage('t', body -> { body.writeShort(statement.parameterOids().size()); statement.parameterOids().forEach(oid -> body.writeInt(oid == 0 ? PostgresType.TEXT.getOid() : oid)); });
-sender.sendRowDescription(schema, _ -> false);
-}
+    private void runSimpleQuery(String script) {
+        try (MemoryBudget.Reservation _ = budget.reserveBytes((long) BOUND_BYTES_PER_CHARACTER * script.length())) {
+            for (SqlText text : splitStatements(script)) {
+                if (cancellation.isDone()) {
+                    throw new Portal.CancelledException();
+                }
+                Command command = parser.parseCommand(text, List.of());
+                try (Portal portal = new Portal(command, _ -> false)) {
+                    if (command.findSchema() != null) {
+                        portal.describe(sender);
+                    }
+                    portal.execute(sender, Long.MAX_VALUE, cancellation);
+                }
+                sender.flushIfFull();
+            }
+        }
+    }
 
-private void bindPortal(FrontendMessage message) {
-String name = message.readString();
-PreparedStatement statement = getEntry(statements, "prepared statement", message.readString());
-closePortal(requireNewName(portals, "portal", name));
-MemoryBudget.Reservation reservation = budget.reserveBytes(ENTRY_OVERHEAD_BYTES + 16L * message.body().capacity() + (long) BOUND_BYTES_PER_CHARACTER * statement.text().text().length());
-try {
-Command command = parser.parseCommand(statement.text(), readParameters(message, statement.parameterOids()));
-Schema schema = command.findSchema();
-IntPredicate isBinary = parseFormats(message.readList(message::readCount), schema == null ? 0 : schema.size());
-requireDescribedTypes(statement.describedSchema(), schema, isBinary);
-portals.put(name, new OpenPortal(new Portal(command, isBinary), reservation));
-} catch (RuntimeException exception) { reservation.close(); throw exception; }
-sender.sendMessage('2');
-}
+    private void parseStatement(FrontendMessage message) {
+        String name = message.readString();
+        List<SqlText> texts = splitStatements(message.readString());
+        List<Integer> oids = new ArrayList<>(message.readList(message::readInt));
+        if (texts.size() > 1) {
+            throw texts.get(1).start().createError("a prepared statement cannot have several statements");
+        }
+        for (TokenCursor tokens = new TokenCursor(texts.getFirst()); !tokens.isAtEnd(); ) {
+            oids.addAll(Collections.nCopies(Math.max(0, tokens.readToken().getParameterNumber() - oids.size()), 0));
+        }
+        closeStatement(requireNewName(statements, "prepared statement", name));
+        statements.put(
+                name,
+                new PreparedStatement(
+                        texts.getFirst(),
+                        oids,
+                        budget.reserveBytes(
+                                ENTRY_OVERHEAD_BYTES + 2L * message.body().capacity() + 16L * oids.size()),
+                        null));
+        sender.sendMessage('1');
+    }
 
-private static List<Expression.Literal> readParameters(FrontendMessage message, List<Integer> oids) {
-IntPredicate isBinary = parseFormats(message.readList(message::readCount), oids.size());
-List<Optional<ByteBuffer>> values = message.readList(message::readValue);
-if (values.size() != oids.size()) { throw AustralisException.corrupt("the statement has " + oids.size() + " parameters, but got " + values.size() + " values"); }
-List<Expression.Literal> parameters = new ArrayList<>();
-for (int index = 0; index < oids.size(); index++) {
-try { parameters.add(ValueCodec.readParameter(oids.get(index), values.get(index), isBinary.test(index))); }
-catch (AustralisException error) { throw new AustralisException(error.code(), "parameter $" + (index + 1) + ": " + error.getMessage(), error); }
-}
-return parameters;
-}
+    private void describeStatement(String name) {
+        PreparedStatement statement = getEntry(statements, "prepared statement", name);
+        Schema schema;
+        try (MemoryBudget.Reservation _ = budget.reserveBytes(
+                (long) BOUND_BYTES_PER_CHARACTER * statement.text().text().length())) {
+            schema = parser.describeColumns(
+                    statement.text(),
+                    statement.parameterOids().stream()
+                            .map(oid -> ValueCodec.readParameter(oid, Optional.empty(), false))
+                            .toList());
+        }
+        statements.put(
+                name,
+                new PreparedStatement(statement.text(), statement.parameterOids(), statement.reservation(), schema));
+        sender.sendMessage('t', body -> {
+            body.writeShort(statement.parameterOids().size());
+            statement.parameterOids().forEach(oid -> body.writeInt(oid == 0 ? PostgresType.TEXT.getOid() : oid));
+        });
+        sender.sendRowDescription(schema, _ -> false);
+    }
 
-/** A client decodes the rows by its earlier description, although parameter values or the catalog may have changed the columns. */
-private static void requireDescribedTypes(@Nullable Schema described, @Nullable Schema actual, IntPredicate isBinary) {
-if (described != null && actual != null && (described.size() != actual.size() || IntStream.range(0, actual.size()).filter(isBinary).anyMatch(column -> described.getType(column).kind() != actual.getType(column).kind()))) {
-throw AustralisException.invalid("the result's types differ from the description of the prepared statement; prepare it again, and cast its parameters");
-}
-}
+    private void bindPortal(FrontendMessage message) {
+        String name = message.readString();
+        PreparedStatement statement = getEntry(statements, "prepared statement", message.readString());
+        closePortal(requireNewName(portals, "portal", name));
+        MemoryBudget.Reservation reservation = budget.reserveBytes(ENTRY_OVERHEAD_BYTES
+                + 16L * message.body().capacity()
+                + (long) BOUND_BYTES_PER_CHARACTER * statement.text().text().length());
+        try {
+            Command command = parser.parseCommand(statement.text(), readParameters(message, statement.parameterOids()));
+            Schema schema = command.findSchema();
+            IntPredicate isBinary =
+                    parseFormats(message.readList(message::readCount), schema == null ? 0 : schema.size());
+            requireDescribedTypes(statement.describedSchema(), schema, isBinary);
+            portals.put(name, new OpenPortal(new Portal(command, isBinary), reservation));
+        } catch (RuntimeException exception) {
+            reservation.close();
+            throw exception;
+        }
+        sender.sendMessage('2');
+    }
 
-/** One format code applies to all values, and none means text. */
-private static IntPredicate parseFormats(List<Integer> codes, int valueCount) {
-if (codes.size() > 1 && codes.size() != valueCount) { throw AustralisException.corrupt("got " + codes.size() + " format codes for " + valueCount + " values"); }
-return index -> !codes.isEmpty() && codes.get(codes.size() == 1 ? 0 : index) == 1;
-}
+    private static List<Expression.Literal> readParameters(FrontendMessage message, List<Integer> oids) {
+        IntPredicate isBinary = parseFormats(message.readList(message::readCount), oids.size());
+        List<Optional<ByteBuffer>> values = message.readList(message::readValue);
+        if (values.size() != oids.size()) {
+            throw AustralisException.corrupt(
+                    "the statement has " + oids.size() + " parameters, but got " + values.size() + " values");
+        }
+        List<Expression.Literal> parameters = new ArrayList<>();
+        for (int index = 0; index < oids.size(); index++) {
+            try {
+                parameters.add(ValueCodec.readParameter(oids.get(index), values.get(index), isBinary.test(index)));
+            } catch (AustralisException error) {
+                throw new AustralisException(
+                        error.code(), "parameter $" + (index + 1) + ": " + error.getMessage(), error);
+            }
+        }
+        return parameters;
+    }
 
-/** Returns at least one text, which is empty if the script has no statement. */
-private static List<SqlText> splitStatements(String script) {
-List<SqlText> texts = new ArrayList<>();
-for (TokenCursor tokens = new TokenCursor(SqlText.of(script)); !tokens.isAtEnd(); ) { if (!tokens.acceptTokens(";")) { texts.add(tokens.readText("a statement", false)); } }
-return texts.isEmpty() ? List.of(SqlText.of("")) : texts;
-}
+    /** A client decodes the rows by its earlier description, although parameter values or the catalog may have changed the columns. */
+    private static void requireDescribedTypes(
+            @Nullable Schema described, @Nullable Schema actual, IntPredicate isBinary) {
+        if (described != null
+                && actual != null
+                && (described.size() != actual.size()
+                        || IntStream.range(0, actual.size())
+                                .filter(isBinary)
+                                .anyMatch(column -> described.getType(column).kind()
+                                        != actual.getType(column).kind()))) {
+            throw AustralisException.invalid(
+                    "the result's types differ from the description of the prepared statement; prepare it again, and cast its parameters");
+        }
+    }
 
-private static <T> T getEntry(Map<String, T> entries, String kind, String name) {
-T entry = entries.get(name);
-if (entry == null) { throw new AustralisException(AustralisException.Code.NOT_FOUND, kind + " " + Values.quoteText(name) + " does not exist"); }
-return entry;
-}
+    /** One format code applies to all values, and none means text. */
+    private static IntPredicate parseFormats(List<Integer> codes, int valueCount) {
+        if (codes.size() > 1 && codes.size() != valueCount) {
+            throw AustralisException.corrupt("got " + codes.size() + " format codes for " + valueCount + " values");
+        }
+        return index -> !codes.isEmpty() && codes.get(codes.size() == 1 ? 0 : index) == 1;
+    }
 
-/** Only the unnamed entry may be replaced. */
-private static String requireNewName(Map<String, ?> entries, String kind, String name) {
-if (!name.isEmpty() && entries.containsKey(name)) { throw new AustralisException(AustralisException.Code.CONFLICT, kind + " " + Values.quoteText(name) + " already exists"); }
-if (!name.isEmpty() && entries.size() >= MAX_ENTRY_COUNT) { throw new AustralisException(AustralisException.Code.LIMIT_EXCEEDED, "a session has at most " + MAX_ENTRY_COUNT + " " + kind + "s"); }
-return name;
-}
+    /** Returns at least one text, which is empty if the script has no statement. */
+    private static List<SqlText> splitStatements(String script) {
+        List<SqlText> texts = new ArrayList<>();
+        for (TokenCursor tokens = new TokenCursor(SqlText.of(script)); !tokens.isAtEnd(); ) {
+            if (!tokens.acceptTokens(";")) {
+                texts.add(tokens.readText("a statement", false));
+            }
+        }
+        return texts.isEmpty() ? List.of(SqlText.of("")) : texts;
+    }
+
+    private static <T> T getEntry(Map<String, T> entries, String kind, String name) {
+        T entry = entries.get(name);
+        if (entry == null) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND, kind + " " + Values.quoteText(name) + " does not exist");
+        }
+        return entry;
+    }
+
+    /** Only the unnamed entry may be replaced. */
+    private static String requireNewName(Map<String, ?> entries, String kind, String name) {
+        if (!name.isEmpty() && entries.containsKey(name)) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT, kind + " " + Values.quoteText(name) + " already exists");
+        }
+        if (!name.isEmpty() && entries.size() >= MAX_ENTRY_COUNT) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a session has at most " + MAX_ENTRY_COUNT + " " + kind + "s");
+        }
+        return name;
+    }
 }

@@ -27,13 +27,15 @@ public final class Lexer {
     private int statementTokenCount;
 
     /** The text ends within a comment or quotes, so further input could make it valid. */
-public static final class UnclosedTextException extends AustralisException {
-private static final long serialVersionUID = 1L;
+    public static final class UnclosedTextException extends AustralisException {
+        private static final long serialVersionUID = 1L;
 
-private UnclosedTextException(Position position, String cause) { super(Code.INVALID, position + ": " + cause); }
-}
+        private UnclosedTextException(Position position, String cause) {
+            super(Code.INVALID, position + ": " + cause);
+        }
+    }
 
-Lexer(SqlText source) {
+    Lexer(SqlText source) {
         if (source.text().length() > MAX_TEXT_LENGTH) {
             throw source.start()
                     .createError(
