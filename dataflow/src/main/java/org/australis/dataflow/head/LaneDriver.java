@@ -304,7 +304,8 @@ final class LaneDriver implements StepExecutor.Listener {
             context.ticker().requestTickAt(startNanos);
             return;
         }
-        if (replay != null && isStable(lane) && (replay.awaitsCommits() || tryBeginSliceStep(replay, state))) {
+        if (replay != null && isStable(lane) && replay.updateReader()) {
+tryBeginSliceStep(replay, state);
             return;
         }
         Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
@@ -327,7 +328,7 @@ final class LaneDriver implements StepExecutor.Listener {
         beginStep(new LaneStep(state, limitedPlan, label, read, isBacklog), read);
     }
 
-    private boolean tryBeginSliceStep(StableReplay source, LaneState state) {
+    private void tryBeginSliceStep(StableReplay source, LaneState state) {
         long limit =
                 union.getHooks().limitStep(state.getLane(), Math.min(union.getStableFrontier(), findStableStepLimit()));
         long from = source.findStepStart();
@@ -337,8 +338,8 @@ final class LaneDriver implements StepExecutor.Listener {
                 StreamSets.EMPTY,
                 false,
                 false);
-        CompletableFuture<StepInput> read = source.tryReadSlice(plan.limit());
-        if (read != null) {
+        if (from < plan.limit()) {
+CompletableFuture<StepInput> read = source.readSlice(plan.limit());
             beginStep(
                     new LaneStep(
                             state,
@@ -348,7 +349,7 @@ final class LaneDriver implements StepExecutor.Listener {
                             policy.findPriority(state.getLane()).isBacklog()),
                     read);
         }
-        return read != null;
+        
     }
 
     private void beginStep(LaneStep step, CompletableFuture<StepInput> read) {

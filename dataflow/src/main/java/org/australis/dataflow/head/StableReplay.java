@@ -3,6 +3,7 @@ package org.australis.dataflow.head;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Futures;
@@ -101,48 +102,34 @@ final class StableReplay implements ReplayReader.Consumer {
         return includesStage ? getState().getOutputFrontier() : getState().getCursor();
     }
 
-    /**
-     * Returns the input of the stable lane's step from {@link #findStepStart} until at most {@code limit}, or null if the lane must
-     * read table rows. If no job can compute it, the step is ended and the future never completes.
-     */
-    @Nullable
-    CompletableFuture<StepInput> tryReadSlice(long limit) {
-        long from = findStepStart();
-        if (from >= limit || !shouldUseJobs(from)) {
-            closeReader();
-            return null;
-        }
-        if (reader == null) {
-            reader = service.openReader(this, from, scanLookback);
-        }
-        CompletableFuture<Optional<ReplaySlice>> read = reader.readSlice(from);
-        CompletableFuture<StepInput> result = new CompletableFuture<>();
-        Futures.addCallbacks(
-                read,
-                slice -> slice.ifPresentOrElse(
-                        rows -> {
-                            long to = Math.min(limit, rows.to());
-                            result.complete(new StepInput(
-                                    from,
-                                    to,
-                                    Map.of(),
-                                    new SliceInput(rows, includesStage ? List.of() : scanPorts, from, to)));
-                        },
-                        this::onJobFailure),
-                _ -> {});
-        Futures.addCallbacks(result, _ -> {}, _ -> read.cancel(false));
-        return reader == null ? null : result;
-    }
+    /** Returns whether the lane takes its next step from {@link #readSlice}, or else waits. It opens or closes the reader. */
+boolean updateReader() {
+ long from = findStepStart();
+ if (role.isStandby() || !shouldUseJobs(from)) {
+  closeReader();
+ } else if (reader == null) {
+  reader = service.openReader(this, from, scanLookback);
+  cancelRead();
+ }
+ return reader != null;
+}
 
-    /** Returns whether the lane should wait for further commits, instead of warming up the operators that the jobs replace. */
-    boolean awaitsCommits() {
-        return reader != null
-                && findStepStart() >= union.getStableFrontier()
-                && hasBacklog(findStepStart(), minBacklogDuration)
-                && !driver.isStableLaneBlocked();
-    }
+/**
+ * Returns the input of the stable lane's step from {@link #findStepStart} until at most {@code limit}. If no job can compute it, the
+ * step is ended and the future never completes.
+ */
+CompletableFuture<StepInput> readSlice(long limit) {
+ long from = findStepStart();
+ CompletableFuture<ReplaySlice> read = Objects.requireNonNull(reader).readSlice(from, limit);
+        CompletableFuture<StepInput> result = read.thenApply(slice -> {
+ long to = Math.min(limit, slice.to());
+ return new StepInput(from, to, Map.of(), new SliceInput(slice, includesStage ? List.of() : scanPorts, from, to));
+});
+Futures.addCallbacks(result, _ -> {}, _ -> read.cancel(false));
+return result;
+}
 
-    void close() {
+void close() {
         closeReader();
         service.getRoles().removeRole(fragment);
     }
@@ -179,19 +166,24 @@ final class StableReplay implements ReplayReader.Consumer {
 
     private boolean shouldUseJobs(long from) {
         if (reader != null) {
-            return from >= reader.getCursor() && (reader.isAssigned(from) || hasBacklog(from, minBacklogDuration));
+            return from >= reader.getCursor() && (reader.isAssigned(from) || (!isBlocked(from) && hasBacklog(from, minBacklogDuration)));
         }
-        return getState().getOutputFrontier() != failedFrontier
+        long probeTime = Timestamps.add(from, minBacklogDuration);
+// The lane's own first read skips the time before the first row, which jobs would have to search.
+return from > Timestamps.MIN_ROW_TIME && from < union.getStableFrontier() && getState().getOutputFrontier() != failedFrontier
                 && getNowNanos() >= retryNanos
                 && hasBacklog(from, Math.max(minBacklogDuration, scanLookback))
-                && !union.findCoverage(from, from + 1).unbuffered().isEmpty();
+                && !union.findCoverage(probeTime, probeTime + 1).unbuffered().isEmpty();
     }
 
-    private boolean hasBacklog(long from, long minDuration) {
+    private boolean isBlocked(long from) {
+return from >= union.getStableFrontier() && driver.isStableLaneBlocked();
+}
+
+private boolean hasBacklog(long from, long minDuration) {
         long minEnd = Timestamps.add(from, minDuration);
         return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > minEnd
-                && findBacklogEnd() > minEnd
-                && driver.findPriority(getState().getLane()).isBacklog();
+                && driver.findPriority(getState().getLane()).isBacklog() && findBacklogEnd() > minEnd;
     }
 
     /** Returns the end of the known rows, or the start of output that can be confirmed. */
@@ -205,35 +197,43 @@ final class StableReplay implements ReplayReader.Consumer {
                 Math.max(union.getLiveFrontier(), union.getStableFrontier()));
     }
 
-    private void onJobFailure() {
+    @Override
+public void onJobFailure() {
         closeReader();
         failedFrontier = getState().getOutputFrontier();
         retryNanos = getNowNanos() + retryDelayNanos;
         retryDelayNanos = Math.min(2 * retryDelayNanos, 10 * minBacklogDuration);
-        getState().endStep();
     }
 
     private void updateRole() {
         long frontier = getState().getOutputFrontier();
         ReplayRole.Backlog backlog = !hasBacklog(frontier, minBacklogDuration)
                 ? ReplayRole.Backlog.NONE
-                : frontier >= union.getStableFrontier() && driver.isStableLaneBlocked()
-                        ? ReplayRole.Backlog.UNCOMMITTED
+                : isBlocked(frontier) ? ReplayRole.Backlog.UNCOMMITTED
                         : ReplayRole.Backlog.COMMITTED;
         role.applyProgress(
                 new ReplayRole.Progress(
                         backlog, frontier, union.getStableFrontier(), getState().getStateBytes()),
                 getNowNanos());
-        if (role.isStandby() && reader != null && !getState().isStepStarted()) {
-            getState().endStep();
-            closeReader();
-        }
-    }
+        // All heads of the node open their readers here at once, and so share their first job.
+if (!getState().isStepStarted()) {
+updateReader();
+}
+}
 
-    private void closeReader() {
-        if (reader != null) {
-            reader.close();
-            reader = null;
+/** Ends a step that waits for input from the lane's previous source. */
+private void cancelRead() {
+if (getState().getLane().getState() == Lane.State.FETCHING) {
+getState().endStep();
+union.onChange();
+}
+}
+
+private void closeReader() {
+if (reader != null) {
+reader.close();
+reader = null;
+cancelRead();
         }
     }
 

@@ -48,9 +48,8 @@ final class Assignment {
         return from == to;
     }
 
-    @Nullable
-    ReplaySlice findFirstSlice() {
-        return slices.peekFirst();
+    Iterable<ReplaySlice> getSlices() {
+return slices;
     }
 
     void addSlice(ReplaySlice slice) {

@@ -7,7 +7,7 @@ import org.australis.core.time.Timestamps;
 /** Predicts from the last job how long a span the next one should have, and how much memory it needs. */
 final class JobSizer {
     /** Input can have gaps of decades, and a job over a gap takes only its round trips. */
-    private static final int GROWTH_EXPONENT = 3;
+    private static final int EMPTY_JOB_GROWTH_FACTOR = 64;
 
     private final long minDuration;
     private final long targetNanos;
@@ -17,9 +17,9 @@ final class JobSizer {
     /** Each duration is {@code minDuration} times a power of 2. */
     JobSizer(Environment environment, long minDuration) {
         this.minDuration = minDuration;
-        targetNanos = environment.timeouts().sessionTimeoutNanos() / 3;
+        targetNanos = environment.timeouts().sessionTimeoutNanos() / 2;
         duration = minDuration;
-        expectedBytes = environment.capacities().heapBytes() / 4;
+        expectedBytes = environment.capacities().heapBytes() / 8;
     }
 
     long getExpectedBytes() {
@@ -39,12 +39,9 @@ final class JobSizer {
     }
 
     void recordJob(OwnedJob job) {
-        if (job.getPeakBytes() > 0) {
-            expectedBytes = job.getPeakBytes();
-        }
-        double speedup = (double) targetNanos / Math.max(1, job.getElapsedNanos());
-        double targetDuration =
-                job.findReceivedDuration() * (speedup > 1 ? Math.pow(speedup, GROWTH_EXPONENT) : speedup);
+        expectedBytes = Math.max(job.getPeakBytes(), job.findReceivedDuration() < minDuration / 4.0 ? expectedBytes : 0);
+double factor = (double) targetNanos / Math.max(1, job.getElapsedNanos());
+double targetDuration = job.findReceivedDuration() * factor * (job.getPeakBytes() == 0 ? EMPTY_JOB_GROWTH_FACTOR : 1);
         duration = minDuration * Long.highestOneBit(Math.max(1, (long) targetDuration / minDuration));
     }
 }

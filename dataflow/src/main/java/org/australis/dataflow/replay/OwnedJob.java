@@ -46,6 +46,7 @@ final class OwnedJob implements SessionHandler {
     private long receivedBytes;
     private long byteLimit;
     private long peakBytes;
+private long lastAdvanceNanos;
 
     OwnedJob(
             Endpoint endpoint, String worker, List<Assignment> assignments, JobMessage.Start start, Listener listener) {
@@ -54,6 +55,7 @@ final class OwnedJob implements SessionHandler {
         this.start = start;
         this.listener = listener;
         startNanos = endpoint.monotonicNanos();
+lastAdvanceNanos = startNanos;
         timeout = new TransferTimeout(endpoint);
         timeout.recordActivity();
         session = endpoint.messenger().connect(worker, Service.REPLAY, TrafficClass.BULK, this);
@@ -97,7 +99,13 @@ final class OwnedJob implements SessionHandler {
                 .orElseThrow();
     }
 
-    boolean isConsumed() {
+    
+
+long countBufferedBytes() {
+return assignments.stream().mapToLong(Assignment::getBufferedBytes).sum();
+}
+
+boolean isConsumed() {
         return assignments.stream().allMatch(Assignment::isConsumed);
     }
 
@@ -124,11 +132,7 @@ final class OwnedJob implements SessionHandler {
         }
     }
 
-    /** Ends the job, and discards the slices that have arrived. */
-    void discardOutput() {
-        assignments.forEach(Assignment::discardSpan);
-        endSession(Outcome.FINISHED);
-    }
+    
 
     void endSession(Outcome outcome) {
         if (isRunning) {
@@ -174,8 +178,11 @@ final class OwnedJob implements SessionHandler {
                 assignments.get(failure.taskIndex()).getReader().recordFailure();
             }
             case JobMessage.Heartbeat(boolean hasAdvanced)
-            when hasAdvanced ->
-                assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
+            when hasAdvanced -> {
+lastAdvanceNanos = endpoint.monotonicNanos();
+assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
+}
+case JobMessage.Heartbeat _ when !isRequired() && endpoint.monotonicNanos() - lastAdvanceNanos > 3 * endpoint.timeouts().sessionTimeoutNanos() -> endSession(Outcome.LOST);
             case null, default -> {}
         }
         listener.onOutput();
@@ -190,6 +197,7 @@ final class OwnedJob implements SessionHandler {
         Assignment assignment = assignments.get(output.taskIndex());
         receivedBytes += output.slice().estimateBytes();
         peakBytes = output.peakBytes();
+lastAdvanceNanos = endpoint.monotonicNanos();
         if (!assignment.isReceived()) {
             assignment.addSlice(output.slice());
         }
@@ -199,7 +207,7 @@ final class OwnedJob implements SessionHandler {
     private boolean trySendCredit() {
         long windowBytes = endpoint.capacities().heapBytes() / (isNextFor(_ -> true) ? 32 : 256);
         long newLimit = receivedBytes
-                - assignments.stream().mapToLong(Assignment::getBufferedBytes).sum()
+                - countBufferedBytes()
                 + windowBytes;
         boolean isDue = session.isOpen()
                 && newLimit > Math.max(byteLimit, receivedBytes)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -19,40 +20,50 @@ public final class ReplayReader {
         /** A job has advanced, possibly without output yet. */
         void onJobProgress();
 
+/** No job can compute the next slice. The lane must close the reader and read the rows itself, which shows whether the cause is permanent. */
+void onJobFailure();
+
         /** Describes the computation of the output in {@code [from, to)}. */
         ReplayTask createTask(long from, long to);
     }
 
     private final ReplayScheduler scheduler;
     private final Clock clock;
+private final int stepRowCount;
     private final Consumer consumer;
 
     /** Disjoint, and in time order. A lost job leaves a gap between them. */
     private final List<Assignment> assignments = new ArrayList<>();
 
-    private CompletableFuture<Optional<ReplaySlice>> read = CompletableFuture.completedFuture(Optional.empty());
+    private @Nullable CompletableFuture<ReplaySlice> read;
+private long readLimit;
     private long cursor;
 
     private long lastUseNanos;
     private boolean hasFailed;
+private boolean isSuspended;
 
-    ReplayReader(ReplayScheduler scheduler, Clock clock, Consumer consumer, long from) {
+    ReplayReader(ReplayScheduler scheduler, Environment environment, Consumer consumer, long from) {
         this.scheduler = scheduler;
-        this.clock = clock;
+        clock = environment.clock();
+stepRowCount = environment.capacities().stepRowCount();
+lastUseNanos = clock.monotonicNanos();
         this.consumer = consumer;
         cursor = from;
     }
 
     /**
-     * Returns the slice that contains {@code from}, which must not precede {@link #getCursor}, and releases the earlier ones. The caller may cancel the future. Its result is
-     * empty if no job can compute the slice. The lane must then read the rows itself, which also shows whether the cause is permanent.
-     */
-    public CompletableFuture<Optional<ReplaySlice>> readSlice(long from) {
+     * Returns the slice that contains {@code from}, which must not precede {@link #getCursor}, and releases the earlier ones. The caller may
+ * cancel the future. Small slices are joined as far as they end by {@code limit}.
+ */
+public CompletableFuture<ReplaySlice> readSlice(long from, long limit) {
+readLimit = limit;
+isSuspended = false;
         cursor = from;
 
         lastUseNanos = clock.monotonicNanos();
 
-        CompletableFuture<Optional<ReplaySlice>> result = new CompletableFuture<>();
+        CompletableFuture<ReplaySlice> result = new CompletableFuture<>();
         read = result;
         completeRead();
         scheduler.scheduleUpdate();
@@ -65,8 +76,8 @@ public final class ReplayReader {
     }
 
     public void close() {
-        discardAssignments();
-        scheduler.removeReader(this);
+        suspendReader();
+scheduler.removeReader(this);
     }
 
     boolean isWaiting() {
@@ -83,16 +94,14 @@ public final class ReplayReader {
         return cursor;
     }
 
-    long findLimit() {
-        return consumer.findReplayLimit();
-    }
+    
 
     /** Returns the first span before the limit that no job computes, or null. */
     @Nullable
     Span findFirstGap() {
         assignments.removeIf(Assignment::isConsumed);
         long from = cursor;
-        long to = findLimit();
+        long to = consumer.findReplayLimit();
         for (Assignment assignment : assignments) {
             if (assignment.getStart() > from) {
                 to = Math.min(to, assignment.getStart());
@@ -100,7 +109,7 @@ public final class ReplayReader {
             }
             from = Math.max(from, assignment.getEnd());
         }
-        return from < to && !hasFailed ? new Span(from, to) : null;
+        return from < to && !hasFailed && !isSuspended ? new Span(from, to) : null;
     }
 
     Assignment addAssignment(long from, long to) {
@@ -118,7 +127,9 @@ public final class ReplayReader {
         consumer.onJobProgress();
     }
 
-    void discardAssignments() {
+    /** Frees the memory of a slow lane, which gets no further job until its next read. */
+void suspendReader() {
+isSuspended = true;
         assignments.forEach(Assignment::discardSpan);
         assignments.clear();
     }
@@ -129,19 +140,37 @@ public final class ReplayReader {
     }
 
     /** The callbacks of the read may call this reader. */
-    void completeRead() {
-        ReplaySlice slice = findNextSlice();
-        if (isWaiting() && (slice != null || (hasFailed && !isAssigned(cursor)))) {
-            lastUseNanos = clock.monotonicNanos();
-            read.complete(Optional.ofNullable(slice));
-        }
-    }
+void completeRead() {
+ if (read != null && !read.isDone()) {
+  ReplaySlice slice = joinNextSlices();
+  if (slice != null) {
+   lastUseNanos = clock.monotonicNanos();
+   read.complete(slice);
+  }
+ }
+}
 
-    private @Nullable ReplaySlice findNextSlice() {
-        assignments.forEach(assignment -> assignment.releaseSlices(cursor));
-        assignments.removeIf(Assignment::isConsumed);
-        return assignments.isEmpty() || assignments.getFirst().getStart() > cursor
-                ? null
-                : assignments.getFirst().findFirstSlice();
-    }
+void reportFailure() {
+ if (hasFailed && isWaiting() && !isAssigned(cursor)) {
+  consumer.onJobFailure();
+ }
+}
+
+private @Nullable ReplaySlice joinNextSlices() {
+ ReplaySlice joined = null;
+ for (Assignment assignment : assignments) {
+  assignment.releaseSlices(cursor);
+  for (ReplaySlice slice : assignment.getSlices()) {
+   if (joined == null ? slice.from() > cursor : !canJoinSlices(joined, slice)) {
+    return joined;
+   }
+   joined = joined == null ? slice : joined.appendSlice(slice);
+  }
+ }
+ return joined;
+}
+
+private boolean canJoinSlices(ReplaySlice first, ReplaySlice second) {
+ return first.to() == second.from() && second.to() <= readLimit && first.estimateRowCount(cursor, readLimit) + second.estimateRowCount(cursor, readLimit) <= stepRowCount;
+}
 }

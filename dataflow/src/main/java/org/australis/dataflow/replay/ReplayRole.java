@@ -8,6 +8,8 @@ import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.FragmentId;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a replica that is far behind replays its backlog, or stands by and installs the state and the output of a peer that
@@ -23,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ReplayRole {
-    /** The names are part of the wire format. */
+    private static final Logger LOG = LoggerFactory.getLogger(ReplayRole.class);
+
+/** The names are part of the wire format. */
     public enum State {
         CURRENT,
         BLOCKED,
@@ -114,11 +118,15 @@ public final class ReplayRole {
                 || source.report().frontier() >= progress.committedFrontier()) {
             lastAdvanceNanos = nowNanos;
         }
-        state = switch (progress.backlog()) {
+        State previousState = state;
+state = switch (progress.backlog()) {
             case NONE -> State.CURRENT;
             case UNCOMMITTED -> State.BLOCKED;
             case COMMITTED -> source == null ? State.REPLAYING : state == State.INSTALLING ? state : State.STANDING_BY;
-        };
+};
+if (state != previousState) {
+LOG.debug("{} changes from {} to {} at {}; peers: {}", fragment, previousState, state, Timestamps.format(progress.frontier()), peersByNode.values());
+}
     }
 
     /** Records that the replica has adopted a peer's state. It replays by itself what a current peer has computed since. */

@@ -63,10 +63,14 @@ public final class ReplayRoles {
         return endpoint.messenger().getObserverNanos();
     }
 
-    private void sendReports() {
+    void updateRoles() {
+replicas.values().forEach(replica -> replica.progressUpdater().run());
+}
+
+private void sendReports() {
+updateRoles();
         Map<String, List<ReplayRole.Report>> reportsByNode = new TreeMap<>();
         for (Replica replica : replicas.values()) {
-            replica.progressUpdater().run();
             if (replica.role().getState() == ReplayRole.State.REPLAYING
                     || replica.role().isStandby()) {
                 replica.nodeLister()

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.australis.core.time.Span;
@@ -17,7 +18,7 @@ import org.australis.transport.Endpoint;
  * it, so readers that have drifted apart meet again. The rest of a lost job becomes a new one. Only the event loop may call it.
  */
 final class ReplayScheduler implements OwnedJob.Listener {
-    /** The most jobs that run or have unconsumed output, apart from one that a waiting reader requires. */
+    /** The most running jobs, apart from one for a blocked reader. */
     private static final int MAX_JOB_COUNT = 8;
 
     private final Endpoint endpoint;
@@ -41,7 +42,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
     }
 
     ReplayReader openReader(ReplayReader.Consumer consumer, long from) {
-        readers.add(new ReplayReader(this, endpoint.environment().clock(), consumer, from));
+        readers.add(new ReplayReader(this, endpoint.environment(), consumer, from));
         return readers.getLast();
     }
 
@@ -81,10 +82,11 @@ final class ReplayScheduler implements OwnedJob.Listener {
     private void updateJobs() {
         long now = endpoint.monotonicNanos();
         List.copyOf(readers).forEach(ReplayReader::completeRead);
-        Map<Boolean, List<ReplayReader>> readersByIdleness = readers.stream()
-                .collect(Collectors.partitioningBy(reader ->
-                        reader.isIdleSince(now - 2 * endpoint.timeouts().sessionTimeoutNanos())));
-        readersByIdleness.getOrDefault(true, List.of()).forEach(ReplayReader::discardAssignments);
+        List.copyOf(readers).forEach(ReplayReader::reportFailure);
+Predicate<ReplayReader> isIdle = reader -> reader.isIdleSince(now - 2 * endpoint.timeouts().sessionTimeoutNanos());
+if (isWindowFull() && readers.stream().anyMatch(reader -> reader.isWaiting() && !reader.isAssigned(reader.getCursor()))) {
+readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
+}
         for (OwnedJob job : jobs) {
             if (job.isRunning() && sizer.isTooLong(job)) {
                 job.endSession(OwnedJob.Outcome.FINISHED);
@@ -93,61 +95,44 @@ final class ReplayScheduler implements OwnedJob.Listener {
             }
         }
         jobs.removeIf(OwnedJob::isConsumed);
-        startJobs(readersByIdleness.getOrDefault(false, List.of()), now);
+        startJobs(now);
         if (!isUnused()) {
             timer.requestWakeup(
                     Math.min(nextStartNanos, now + endpoint.timeouts().retryIntervalNanos()));
         }
     }
 
-    private void startJobs(List<ReplayReader> activeReaders, long nowNanos) {
+    private boolean isWindowFull() {
+return jobs.stream().mapToLong(OwnedJob::countBufferedBytes).sum() > endpoint.capacities().heapBytes() / 16;
+}
+
+private void startJobs(long nowNanos) {
         if (nowNanos >= nextStartNanos) {
             nextStartNanos = Long.MAX_VALUE;
             boolean hasStartedJob = true;
             while (hasStartedJob) {
-                hasStartedJob = tryStartJob(activeReaders);
+                hasStartedJob = tryStartJob();
             }
-        } else if (nextStartNanos == Long.MAX_VALUE && !activeReaders.isEmpty()) {
+        } else if (nextStartNanos == Long.MAX_VALUE && !readers.isEmpty()) {
             nextStartNanos = nowNanos + endpoint.timeouts().heartbeatIntervalNanos() / 2;
         }
     }
 
-    private boolean tryStartJob(List<ReplayReader> activeReaders) {
-        Map<ReplayReader, Span> gaps = new LinkedHashMap<>();
-        activeReaders.forEach(reader -> gaps.compute(reader, (_, _) -> reader.findFirstGap()));
-        Predicate<ReplayReader> isBlocked =
-                reader -> Objects.requireNonNull(gaps.get(reader)).from() == reader.getCursor();
-        // A gap that still grows with the commits waits until it fills a job, or until its reader has reached it.
-        ReplayReader first = gaps.entrySet().stream()
-                .filter(gap -> isBlocked.test(gap.getKey())
-                        || gap.getValue().to() < gap.getKey().findLimit()
-                        || gap.getValue().to()
-                                >= sizer.findJobEnd(gap.getValue().from()))
-                .min(Comparator.<Map.Entry<ReplayReader, Span>, Boolean>comparing(gap -> !isBlocked.test(gap.getKey()))
-                        .thenComparingLong(gap -> gap.getValue().from()))
-                .map(Map.Entry::getKey)
-                .orElse(null);
-        if (first == null || !tryReserveJob(isBlocked.test(first))) {
-            return false;
-        }
-        List<OwnedJob> runningJobs = jobs.stream().filter(OwnedJob::isRunning).toList();
-        String worker =
-                workers.findWorker(runningJobs.stream().map(OwnedJob::getWorker).toList());
-        boolean isRequired = isBlocked.test(first)
-                && (worker == null || endpoint.monotonicNanos() < localExpiryNanos)
-                && runningJobs.stream().noneMatch(OwnedJob::isRequired);
-        if (worker == null && !isRequired) {
-            return false;
-        }
-        long end = sizer.findJobEnd(Objects.requireNonNull(gaps.get(first)).from());
-        List<Assignment> assignments = gaps.entrySet().stream()
-                .filter(gap -> sizer.findJobEnd(gap.getValue().from()) == end)
-                .map(gap -> gap.getKey()
-                        .addAssignment(
-                                gap.getValue().from(),
-                                Math.min(end, gap.getValue().to())))
-                .toList();
-        List<ReplayTask> tasks = assignments.stream()
+    private boolean tryStartJob() {
+Map<ReplayReader, Span> gaps = selectNextGaps();
+boolean isUrgent = hasBlockedReader(gaps);
+if (gaps.isEmpty() || !tryReserveJob(isUrgent)) {
+return false;
+}
+List<OwnedJob> runningJobs = listRunningJobs();
+String worker = workers.findWorker(runningJobs.stream().map(OwnedJob::getWorker).toList());
+boolean isRequired = isUrgent && (worker == null || endpoint.monotonicNanos() < localExpiryNanos) && runningJobs.stream().noneMatch(OwnedJob::isRequired);
+if (worker == null && !isRequired) {
+return false;
+}
+List<Assignment> assignments = new ArrayList<>();
+gaps.forEach((reader, gap) -> assignments.add(reader.addAssignment(gap.from(), Math.min(sizer.findJobEnd(gap.from()), gap.to()))));
+List<ReplayTask> tasks = assignments.stream()
                 .map(assignment -> assignment.getReader().createTask(assignment))
                 .toList();
         jobs.add(new OwnedJob(
@@ -159,15 +144,41 @@ final class ReplayScheduler implements OwnedJob.Listener {
         return true;
     }
 
-    /** Returns whether a further job may start. For a blocked reader, it discards the newest job that no reader has reached. */
-    private boolean tryReserveJob(boolean isReaderBlocked) {
-        if (isReaderBlocked && jobs.size() > MAX_JOB_COUNT) {
-            jobs.reversed().stream()
-                    .filter(job -> !job.isNextFor(_ -> true))
-                    .findFirst()
-                    .ifPresent(OwnedJob::discardOutput);
-            jobs.removeIf(OwnedJob::isConsumed);
-        }
-        return jobs.size() < MAX_JOB_COUNT + (isReaderBlocked ? 1 : 0);
+    /** Returns the first gaps of the readers that share the next job, which all begin within its span. It is empty if no job is due. */
+private Map<ReplayReader, Span> selectNextGaps() {
+boolean isWindowFull = isWindowFull();
+Map<Long, Map<ReplayReader, Span>> gapsByJobEnd = new TreeMap<>();
+for (ReplayReader reader : readers) {
+Span gap = reader.findFirstGap();
+if (gap != null && (!isWindowFull || gap.from() == reader.getCursor())) {
+gapsByJobEnd.computeIfAbsent(sizer.findJobEnd(gap.from()), _ -> new LinkedHashMap<>()).put(reader, gap);
+}
+}
+return gapsByJobEnd.values().stream().filter(this::isJobDue).min(Comparator.comparing(gaps -> !hasBlockedReader(gaps))).orElse(Map.of());
+}
+
+/**
+ * Each job is a pass over the log. So gaps that still grow with the commits wait until they fill a job, or until a reader has reached
+ * its gap. That reader first lets the job end for which the others wait, since they will need the same span.
+ */
+private boolean isJobDue(Map<ReplayReader, Span> gaps) {
+return gaps.entrySet().stream().anyMatch(gap -> gap.getValue().to() >= sizer.findJobEnd(gap.getValue().from()))
+ || (hasBlockedReader(gaps) && listRunningJobs().stream().noneMatch(job -> job.isNextFor(ReplayReader::isWaiting) && job.getElapsedNanos() < endpoint.timeouts().sessionTimeoutNanos()));
+}
+
+private static boolean hasBlockedReader(Map<ReplayReader, Span> gaps) {
+return gaps.entrySet().stream().anyMatch(gap -> gap.getValue().from() == gap.getKey().getCursor());
+}
+
+private List<OwnedJob> listRunningJobs() {
+return jobs.stream().filter(OwnedJob::isRunning).toList();
+}
+
+/** Returns whether a further job may start. For a blocked reader, it ends the newest job that no reader waits for. */
+private boolean tryReserveJob(boolean isReaderBlocked) {
+if (isReaderBlocked && listRunningJobs().size() > MAX_JOB_COUNT) {
+listRunningJobs().reversed().stream().filter(job -> !job.isNextFor(ReplayReader::isWaiting)).findFirst().ifPresent(job -> job.endSession(OwnedJob.Outcome.FINISHED));
+}
+return listRunningJobs().size() < MAX_JOB_COUNT + (isReaderBlocked ? 1 : 0);
     }
 }

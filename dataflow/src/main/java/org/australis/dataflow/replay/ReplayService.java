@@ -42,6 +42,9 @@ public final class ReplayService {
     /** Opens a reader whose first slice begins at {@code from}. Its jobs are no shorter than {@code scanLookback}, which each reads again. */
     public ReplayReader openReader(ReplayReader.Consumer consumer, long from, long scanLookback) {
         schedulersByJobDuration.values().removeIf(ReplayScheduler::isUnused);
+if (schedulersByJobDuration.isEmpty()) {
+endpoint.scheduler().execute(roles::updateRoles);
+}
         return schedulersByJobDuration
                 .computeIfAbsent(
                         Math.max(1, Math.ceilDiv(scanLookback, MIN_JOB_DURATION)) * MIN_JOB_DURATION,

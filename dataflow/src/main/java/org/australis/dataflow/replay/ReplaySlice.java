@@ -1,6 +1,8 @@
 package org.australis.dataflow.replay;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
@@ -38,7 +40,13 @@ public record ReplaySlice(
                 .toList();
     }
 
-    long estimateBytes() {
+    /** Returns this slice together with the one that follows it. */
+ReplaySlice appendSlice(ReplaySlice next) {
+ List<List<EncodedRows>> joinedOutputs = IntStream.range(0, outputs.size()).mapToObj(index -> Stream.concat(outputs.get(index).stream(), next.outputs.get(index).stream()).toList()).toList();
+ return new ReplaySlice(from, next.to, joinedOutputs, scanErrorCount + next.scanErrorCount, stageErrorCount + next.stageErrorCount, next.stageState);
+}
+
+long estimateBytes() {
         return EncodedRows.EMPTY.estimateBufferedBytes()
                 + stageState.getSize()
                 + outputs.stream()
