@@ -32,8 +32,9 @@ class RedoFailoverTest {
         List<ClusterConfig.Node> nodes = simulation.getCluster().getConfig().nodes();
         nodes.forEach(node -> world.getProcess(node.name()).setMaxStepNanos(SECOND / 10));
         simulation.getNetwork().heal();
-        simulation.runFor(9 * SECOND);
         SubscriberHistory subscriber = simulation.getSubscriber(query, "r1");
+long splitFrontier = subscriber.getStableFrontier();
+world.runUntil(() -> subscriber.getStableFrontier() > splitFrontier + 3 * SECOND, 9 * SECOND);
         long requiredFrontier = subscriber.getStableFrontier() + 5 * SECOND;
         assertThat(subscriber.isStableAndCurrent())
                 .as("whether the correction has ended")

@@ -105,6 +105,10 @@ long countBufferedBytes() {
 return assignments.stream().mapToLong(Assignment::getBufferedBytes).sum();
 }
 
+boolean lacksCredit() {
+return session.isOpen() && receivedBytes >= byteLimit;
+}
+
 boolean isConsumed() {
         return assignments.stream().allMatch(Assignment::isConsumed);
     }
@@ -123,7 +127,7 @@ boolean isConsumed() {
             endSession(Outcome.FINISHED);
             return;
         }
-        boolean lacksCredit = session.isOpen() && receivedBytes >= byteLimit;
+        boolean lacksCredit = lacksCredit();
         if (trySendCredit() ? lacksCredit : lacksCredit && !isNextFor(ReplayReader::isWaiting)) {
             timeout.recordActivity();
         } else if (timeout.tryExpire()) {

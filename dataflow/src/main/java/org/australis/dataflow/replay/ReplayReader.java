@@ -89,7 +89,11 @@ scheduler.removeReader(this);
         return !isWaiting() && lastUseNanos < timeNanos;
     }
 
-    /** Returns the time of the last read. */
+    boolean lacksJobSince(long timeNanos) {
+return isWaiting() && lastUseNanos < timeNanos && !isAssigned(cursor);
+}
+
+/** Returns the time of the last read. */
     public long getCursor() {
         return cursor;
     }

@@ -84,7 +84,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
         List.copyOf(readers).forEach(ReplayReader::completeRead);
         List.copyOf(readers).forEach(ReplayReader::reportFailure);
 Predicate<ReplayReader> isIdle = reader -> reader.isIdleSince(now - 2 * endpoint.timeouts().sessionTimeoutNanos());
-if (isWindowFull() && readers.stream().anyMatch(reader -> reader.isWaiting() && !reader.isAssigned(reader.getCursor()))) {
+if (readers.stream().anyMatch(reader -> reader.lacksJobSince(now - endpoint.timeouts().sessionTimeoutNanos())) && (isWindowFull() || listRunningJobs().stream().anyMatch(OwnedJob::lacksCredit))) {
 readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
 }
         for (OwnedJob job : jobs) {
