@@ -33,8 +33,8 @@ class RedoFailoverTest {
         nodes.forEach(node -> world.getProcess(node.name()).setMaxStepNanos(SECOND / 10));
         simulation.getNetwork().heal();
         SubscriberHistory subscriber = simulation.getSubscriber(query, "r1");
-long splitFrontier = subscriber.getStableFrontier();
-world.runUntil(() -> subscriber.getStableFrontier() > splitFrontier + 3 * SECOND, 9 * SECOND);
+        long splitFrontier = subscriber.getStableFrontier();
+        world.runUntil(() -> subscriber.getStableFrontier() > splitFrontier + 3 * SECOND, 9 * SECOND);
         long requiredFrontier = subscriber.getStableFrontier() + 5 * SECOND;
         assertThat(subscriber.isStableAndCurrent())
                 .as("whether the correction has ended")

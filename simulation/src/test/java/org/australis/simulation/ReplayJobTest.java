@@ -2,6 +2,7 @@ package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corrections through replay jobs. {@link Simulation#verify} compares each record with that of a run without faults. */
 class ReplayJobTest {
-    private static final List<QuerySpec> QUERIES = Stream.of(QueryTemplate.TUMBLE, QueryTemplate.LONG_HOP, QueryTemplate.SELF_JOIN, QueryTemplate.SESSION)
-            .map(template -> QuerySpec.of(template, "regions = 'r1,r3', parallelism = 1")).toList();
+    private static final List<QuerySpec> QUERIES = Stream.of(
+                    QueryTemplate.TUMBLE, QueryTemplate.LONG_HOP, QueryTemplate.SELF_JOIN, QueryTemplate.SESSION)
+            .map(template -> QuerySpec.of(template, "regions = 'r1,r3', parallelism = 1"))
+            .toList();
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final Simulation simulation;
@@ -39,11 +42,14 @@ class ReplayJobTest {
     @Test
     void jobsComputeTheBacklogOnceForBothChains() {
         Map<String, Long> durationsByQuery = new TreeMap<>();
-        observeJobSteps((_, step) -> durationsByQuery.merge(step.program(), step.outputTo() - step.outputFrom(), Long::sum));
+        observeJobSteps(
+                (_, step) -> durationsByQuery.merge(step.program(), step.outputTo() - step.outputFrom(), Long::sum));
         simulation.getNetwork().heal();
         simulation.verify();
 
-        assertThat(durationsByQuery).hasSameSizeAs(QUERIES).allSatisfy((query, duration) -> assertThat(duration).as(query).isBetween(50 * SECOND, 75 * SECOND));
+        assertThat(durationsByQuery)
+                .hasSameSizeAs(QUERIES)
+                .allSatisfy((query, duration) -> assertThat(duration).as(query).isBetween(50 * SECOND, 75 * SECOND));
     }
 
     @ParameterizedTest
@@ -60,7 +66,10 @@ class ReplayJobTest {
             worker.kill();
         }
 
-        assertThat(world.tryRunUntil(() -> simulation.getSubscribers().stream().allMatch(SubscriberHistory::isStableAndCurrent), 20 * SECOND)).isTrue();
+        assertThat(world.tryRunUntil(
+                        () -> simulation.getSubscribers().stream().allMatch(SubscriberHistory::isStableAndCurrent),
+                        20 * SECOND))
+                .isTrue();
         simulation.verify();
     }
 

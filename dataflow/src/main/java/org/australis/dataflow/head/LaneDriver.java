@@ -305,7 +305,7 @@ final class LaneDriver implements StepExecutor.Listener {
             return;
         }
         if (replay != null && isStable(lane) && replay.updateReader()) {
-tryBeginSliceStep(replay, state);
+            tryBeginSliceStep(replay, state);
             return;
         }
         Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
@@ -339,7 +339,7 @@ tryBeginSliceStep(replay, state);
                 false,
                 false);
         if (from < plan.limit()) {
-CompletableFuture<StepInput> read = source.readSlice(plan.limit());
+            CompletableFuture<StepInput> read = source.readSlice(plan.limit());
             beginStep(
                     new LaneStep(
                             state,
@@ -349,7 +349,6 @@ CompletableFuture<StepInput> read = source.readSlice(plan.limit());
                             policy.findPriority(state.getLane()).isBacklog()),
                     read);
         }
-        
     }
 
     private void beginStep(LaneStep step, CompletableFuture<StepInput> read) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Timeouts;
@@ -72,7 +71,7 @@ final class StableReplay implements ReplayReader.Consumer {
                 .mapToLong(scan -> query.getScan(scan.index()).lookback())
                 .max()
                 .orElse(0);
-        includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.MIN_JOB_DURATION / 5;
+        includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.BASE_JOB_DURATION / 5;
         minBacklogDuration = timeouts.sessionTimeoutNanos();
         retryDelayNanos = timeouts.retryIntervalNanos();
         role = service.getRoles()
@@ -103,33 +102,34 @@ final class StableReplay implements ReplayReader.Consumer {
     }
 
     /** Returns whether the lane takes its next step from {@link #readSlice}, or else waits. It opens or closes the reader. */
-boolean updateReader() {
- long from = findStepStart();
- if (role.isStandby() || !shouldUseJobs(from)) {
-  closeReader();
- } else if (reader == null) {
-  reader = service.openReader(this, from, scanLookback);
-  cancelRead();
- }
- return reader != null;
-}
+    boolean updateReader() {
+        long from = findStepStart();
+        if (role.isStandby() || !shouldUseJobs(from)) {
+            closeReader();
+        } else if (reader == null) {
+            reader = service.openReader(this, from, scanLookback);
+            cancelRead();
+        }
+        return reader != null;
+    }
 
-/**
- * Returns the input of the stable lane's step from {@link #findStepStart} until at most {@code limit}. If no job can compute it, the
- * step is ended and the future never completes.
- */
-CompletableFuture<StepInput> readSlice(long limit) {
- long from = findStepStart();
- CompletableFuture<ReplaySlice> read = Objects.requireNonNull(reader).readSlice(from, limit);
+    /**
+     * Returns the input of the stable lane's step from {@link #findStepStart} until at most {@code limit}. If no job can compute it, the
+     * step is ended and the future never completes.
+     */
+    CompletableFuture<StepInput> readSlice(long limit) {
+        long from = findStepStart();
+        CompletableFuture<ReplaySlice> read = Objects.requireNonNull(reader).readSlice(from, limit);
         CompletableFuture<StepInput> result = read.thenApply(slice -> {
- long to = Math.min(limit, slice.to());
- return new StepInput(from, to, Map.of(), new SliceInput(slice, includesStage ? List.of() : scanPorts, from, to));
-});
-Futures.addCallbacks(result, _ -> {}, _ -> read.cancel(false));
-return result;
-}
+            long to = Math.min(limit, slice.to());
+            return new StepInput(
+                    from, to, Map.of(), new SliceInput(slice, includesStage ? List.of() : scanPorts, from, to));
+        });
+        Futures.addCallbacks(result, _ -> {}, _ -> read.cancel(false));
+        return result;
+    }
 
-void close() {
+    void close() {
         closeReader();
         service.getRoles().removeRole(fragment);
     }
@@ -137,6 +137,11 @@ void close() {
     @Override
     public long findReplayLimit() {
         return Math.min(union.getStableFrontier(), findBacklogEnd());
+    }
+
+    @Override
+    public long getScanLookback() {
+        return scanLookback;
     }
 
     @Override
@@ -166,24 +171,32 @@ void close() {
 
     private boolean shouldUseJobs(long from) {
         if (reader != null) {
-            return from >= reader.getCursor() && (reader.isAssigned(from) || (!isBlocked(from) && hasBacklog(from, minBacklogDuration)));
+            return from >= reader.getCursor()
+                    && (reader.isAssigned(from) || (!isBlocked(from) && hasBacklog(from, minBacklogDuration)));
         }
         long probeTime = Timestamps.add(from, minBacklogDuration);
-// The lane's own first read skips the time before the first row, which jobs would have to search.
-return from > Timestamps.MIN_ROW_TIME && from < union.getStableFrontier() && getState().getOutputFrontier() != failedFrontier
+        // The lane's own first read skips the time before the first row, which jobs would have to search.
+        return from > Timestamps.MIN_ROW_TIME
+                && from < union.getStableFrontier()
+                && getState().getOutputFrontier() != failedFrontier
                 && getNowNanos() >= retryNanos
                 && hasBacklog(from, Math.max(minBacklogDuration, scanLookback))
+                && !isBlocked(from)
                 && !union.findCoverage(probeTime, probeTime + 1).unbuffered().isEmpty();
     }
 
+    /** Returns whether the input at {@code from} is unreachable, or neither committed nor about to commit. */
     private boolean isBlocked(long from) {
-return from >= union.getStableFrontier() && driver.isStableLaneBlocked();
-}
+        return from < union.getStableFrontier()
+                ? !union.findCoverage(from, from + 1).unavailable().isEmpty()
+                : driver.isStableLaneBlocked();
+    }
 
-private boolean hasBacklog(long from, long minDuration) {
+    private boolean hasBacklog(long from, long minDuration) {
         long minEnd = Timestamps.add(from, minDuration);
         return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > minEnd
-                && driver.findPriority(getState().getLane()).isBacklog() && findBacklogEnd() > minEnd;
+                && driver.findPriority(getState().getLane()).isBacklog()
+                && findBacklogEnd() > minEnd;
     }
 
     /** Returns the end of the known rows, or the start of output that can be confirmed. */
@@ -198,7 +211,7 @@ private boolean hasBacklog(long from, long minDuration) {
     }
 
     @Override
-public void onJobFailure() {
+    public void onJobFailure() {
         closeReader();
         failedFrontier = getState().getOutputFrontier();
         retryNanos = getNowNanos() + retryDelayNanos;
@@ -209,31 +222,30 @@ public void onJobFailure() {
         long frontier = getState().getOutputFrontier();
         ReplayRole.Backlog backlog = !hasBacklog(frontier, minBacklogDuration)
                 ? ReplayRole.Backlog.NONE
-                : isBlocked(frontier) ? ReplayRole.Backlog.UNCOMMITTED
-                        : ReplayRole.Backlog.COMMITTED;
+                : isBlocked(frontier) ? ReplayRole.Backlog.UNCOMMITTED : ReplayRole.Backlog.COMMITTED;
         role.applyProgress(
                 new ReplayRole.Progress(
                         backlog, frontier, union.getStableFrontier(), getState().getStateBytes()),
                 getNowNanos());
         // All heads of the node open their readers here at once, and so share their first job.
-if (!getState().isStepStarted()) {
-updateReader();
-}
-}
+        if (!getState().isStepStarted()) {
+            updateReader();
+        }
+    }
 
-/** Ends a step that waits for input from the lane's previous source. */
-private void cancelRead() {
-if (getState().getLane().getState() == Lane.State.FETCHING) {
-getState().endStep();
-union.onChange();
-}
-}
+    /** Ends a step that waits for input from the lane's previous source. */
+    private void cancelRead() {
+        if (getState().getLane().getState() == Lane.State.FETCHING) {
+            getState().endStep();
+            union.onChange();
+        }
+    }
 
-private void closeReader() {
-if (reader != null) {
-reader.close();
-reader = null;
-cancelRead();
+    private void closeReader() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+            cancelRead();
         }
     }
 

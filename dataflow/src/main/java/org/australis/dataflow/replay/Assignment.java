@@ -1,7 +1,6 @@
 package org.australis.dataflow.replay;
 
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /** The span of a {@link ReplayReader} that one job computes, with the slices that have arrived and have not been consumed. */
 final class Assignment {
@@ -49,7 +48,7 @@ final class Assignment {
     }
 
     Iterable<ReplaySlice> getSlices() {
-return slices;
+        return slices;
     }
 
     void addSlice(ReplaySlice slice) {

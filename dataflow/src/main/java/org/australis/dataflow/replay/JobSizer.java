@@ -9,17 +9,25 @@ final class JobSizer {
     /** Input can have gaps of decades, and a job over a gap takes only its round trips. */
     private static final int EMPTY_JOB_GROWTH_FACTOR = 64;
 
-    private final long minDuration;
+    private final long baseDuration;
     private final long targetNanos;
+    private long minDuration;
     private long duration;
     private long expectedBytes;
 
-    /** Each duration is {@code minDuration} times a power of 2. */
-    JobSizer(Environment environment, long minDuration) {
-        this.minDuration = minDuration;
+    /** Each duration is {@code baseDuration} times a power of 2. */
+    JobSizer(Environment environment, long baseDuration) {
+        this.baseDuration = baseDuration;
+        minDuration = baseDuration / 2;
         targetNanos = environment.timeouts().sessionTimeoutNanos() / 2;
         duration = minDuration;
         expectedBytes = environment.capacities().heapBytes() / 8;
+    }
+
+    /** Shorter jobs end sooner, and more of them run in parallel, but each reads the lookback of its scans again. */
+    void setScanLookback(long lookback) {
+        minDuration = lookback <= baseDuration / 4 ? baseDuration / 2 : baseDuration;
+        duration = Math.max(duration, minDuration);
     }
 
     long getExpectedBytes() {
@@ -39,9 +47,11 @@ final class JobSizer {
     }
 
     void recordJob(OwnedJob job) {
-        expectedBytes = Math.max(job.getPeakBytes(), job.findReceivedDuration() < minDuration / 4.0 ? expectedBytes : 0);
-double factor = (double) targetNanos / Math.max(1, job.getElapsedNanos());
-double targetDuration = job.findReceivedDuration() * factor * (job.getPeakBytes() == 0 ? EMPTY_JOB_GROWTH_FACTOR : 1);
+        expectedBytes =
+                Math.max(job.getPeakBytes(), job.findReceivedDuration() < minDuration / 4.0 ? expectedBytes : 0);
+        double factor = (double) targetNanos / Math.max(1, job.getElapsedNanos());
+        double targetDuration =
+                job.findReceivedDuration() * factor * (job.getPeakBytes() == 0 ? EMPTY_JOB_GROWTH_FACTOR : 1);
         duration = minDuration * Long.highestOneBit(Math.max(1, (long) targetDuration / minDuration));
     }
 }

@@ -46,7 +46,7 @@ final class OwnedJob implements SessionHandler {
     private long receivedBytes;
     private long byteLimit;
     private long peakBytes;
-private long lastAdvanceNanos;
+    private long lastAdvanceNanos;
 
     OwnedJob(
             Endpoint endpoint, String worker, List<Assignment> assignments, JobMessage.Start start, Listener listener) {
@@ -55,7 +55,7 @@ private long lastAdvanceNanos;
         this.start = start;
         this.listener = listener;
         startNanos = endpoint.monotonicNanos();
-lastAdvanceNanos = startNanos;
+        lastAdvanceNanos = startNanos;
         timeout = new TransferTimeout(endpoint);
         timeout.recordActivity();
         session = endpoint.messenger().connect(worker, Service.REPLAY, TrafficClass.BULK, this);
@@ -99,17 +99,15 @@ lastAdvanceNanos = startNanos;
                 .orElseThrow();
     }
 
-    
+    long countBufferedBytes() {
+        return assignments.stream().mapToLong(Assignment::getBufferedBytes).sum();
+    }
 
-long countBufferedBytes() {
-return assignments.stream().mapToLong(Assignment::getBufferedBytes).sum();
-}
+    boolean lacksCredit() {
+        return session.isOpen() && receivedBytes >= byteLimit;
+    }
 
-boolean lacksCredit() {
-return session.isOpen() && receivedBytes >= byteLimit;
-}
-
-boolean isConsumed() {
+    boolean isConsumed() {
         return assignments.stream().allMatch(Assignment::isConsumed);
     }
 
@@ -135,8 +133,6 @@ boolean isConsumed() {
             endSession(lacksCredit ? Outcome.FINISHED : Outcome.LOST);
         }
     }
-
-    
 
     void endSession(Outcome outcome) {
         if (isRunning) {
@@ -183,10 +179,13 @@ boolean isConsumed() {
             }
             case JobMessage.Heartbeat(boolean hasAdvanced)
             when hasAdvanced -> {
-lastAdvanceNanos = endpoint.monotonicNanos();
-assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
-}
-case JobMessage.Heartbeat _ when !isRequired() && endpoint.monotonicNanos() - lastAdvanceNanos > 3 * endpoint.timeouts().sessionTimeoutNanos() -> endSession(Outcome.LOST);
+                lastAdvanceNanos = endpoint.monotonicNanos();
+                assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
+            }
+            case JobMessage.Heartbeat _
+            when !isRequired()
+                    && endpoint.monotonicNanos() - lastAdvanceNanos
+                            > 3 * endpoint.timeouts().sessionTimeoutNanos() -> endSession(Outcome.LOST);
             case null, default -> {}
         }
         listener.onOutput();
@@ -201,7 +200,7 @@ case JobMessage.Heartbeat _ when !isRequired() && endpoint.monotonicNanos() - la
         Assignment assignment = assignments.get(output.taskIndex());
         receivedBytes += output.slice().estimateBytes();
         peakBytes = output.peakBytes();
-lastAdvanceNanos = endpoint.monotonicNanos();
+        lastAdvanceNanos = endpoint.monotonicNanos();
         if (!assignment.isReceived()) {
             assignment.addSlice(output.slice());
         }
@@ -210,9 +209,7 @@ lastAdvanceNanos = endpoint.monotonicNanos();
     /** The output of a job that no lane has reached waits at its worker. */
     private boolean trySendCredit() {
         long windowBytes = endpoint.capacities().heapBytes() / (isNextFor(_ -> true) ? 32 : 256);
-        long newLimit = receivedBytes
-                - countBufferedBytes()
-                + windowBytes;
+        long newLimit = receivedBytes - countBufferedBytes() + windowBytes;
         boolean isDue = session.isOpen()
                 && newLimit > Math.max(byteLimit, receivedBytes)
                 && byteLimit - receivedBytes < windowBytes * 7 / 8;

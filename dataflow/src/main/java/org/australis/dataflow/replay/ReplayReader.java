@@ -3,7 +3,6 @@ package org.australis.dataflow.replay;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
@@ -17,11 +16,14 @@ public final class ReplayReader {
         /** Returns the time up to which jobs may run ahead. A slice can end at an earlier result. */
         long findReplayLimit();
 
+        /** Returns how much input before its span a job may have to read. */
+        long getScanLookback();
+
         /** A job has advanced, possibly without output yet. */
         void onJobProgress();
 
-/** No job can compute the next slice. The lane must close the reader and read the rows itself, which shows whether the cause is permanent. */
-void onJobFailure();
+        /** No job can compute the next slice. The lane must close the reader and read the rows itself, which shows whether the cause is permanent. */
+        void onJobFailure();
 
         /** Describes the computation of the output in {@code [from, to)}. */
         ReplayTask createTask(long from, long to);
@@ -29,36 +31,36 @@ void onJobFailure();
 
     private final ReplayScheduler scheduler;
     private final Clock clock;
-private final int stepRowCount;
+    private final int stepRowCount;
     private final Consumer consumer;
 
     /** Disjoint, and in time order. A lost job leaves a gap between them. */
     private final List<Assignment> assignments = new ArrayList<>();
 
     private @Nullable CompletableFuture<ReplaySlice> read;
-private long readLimit;
+    private long readLimit;
     private long cursor;
 
     private long lastUseNanos;
     private boolean hasFailed;
-private boolean isSuspended;
+    private boolean isSuspended;
 
     ReplayReader(ReplayScheduler scheduler, Environment environment, Consumer consumer, long from) {
         this.scheduler = scheduler;
         clock = environment.clock();
-stepRowCount = environment.capacities().stepRowCount();
-lastUseNanos = clock.monotonicNanos();
+        stepRowCount = environment.capacities().stepRowCount();
+        lastUseNanos = clock.monotonicNanos();
         this.consumer = consumer;
         cursor = from;
     }
 
     /**
      * Returns the slice that contains {@code from}, which must not precede {@link #getCursor}, and releases the earlier ones. The caller may
- * cancel the future. Small slices are joined as far as they end by {@code limit}.
- */
-public CompletableFuture<ReplaySlice> readSlice(long from, long limit) {
-readLimit = limit;
-isSuspended = false;
+     * cancel the future. Small slices are joined as far as they end by {@code limit}.
+     */
+    public CompletableFuture<ReplaySlice> readSlice(long from, long limit) {
+        readLimit = limit;
+        isSuspended = false;
         cursor = from;
 
         lastUseNanos = clock.monotonicNanos();
@@ -77,11 +79,15 @@ isSuspended = false;
 
     public void close() {
         suspendReader();
-scheduler.removeReader(this);
+        scheduler.removeReader(this);
+    }
+
+    long getScanLookback() {
+        return consumer.getScanLookback();
     }
 
     boolean isWaiting() {
-        return !read.isDone();
+        return read != null && !read.isDone();
     }
 
     /** Returns whether the lane has neither waited for a slice nor got one since {@code timeNanos}. */
@@ -90,15 +96,13 @@ scheduler.removeReader(this);
     }
 
     boolean lacksJobSince(long timeNanos) {
-return isWaiting() && lastUseNanos < timeNanos && !isAssigned(cursor);
-}
+        return isWaiting() && lastUseNanos < timeNanos && !isAssigned(cursor);
+    }
 
-/** Returns the time of the last read. */
+    /** Returns the time of the last read. */
     public long getCursor() {
         return cursor;
     }
-
-    
 
     /** Returns the first span before the limit that no job computes, or null. */
     @Nullable
@@ -132,8 +136,8 @@ return isWaiting() && lastUseNanos < timeNanos && !isAssigned(cursor);
     }
 
     /** Frees the memory of a slow lane, which gets no further job until its next read. */
-void suspendReader() {
-isSuspended = true;
+    void suspendReader() {
+        isSuspended = true;
         assignments.forEach(Assignment::discardSpan);
         assignments.clear();
     }
@@ -144,37 +148,40 @@ isSuspended = true;
     }
 
     /** The callbacks of the read may call this reader. */
-void completeRead() {
- if (read != null && !read.isDone()) {
-  ReplaySlice slice = joinNextSlices();
-  if (slice != null) {
-   lastUseNanos = clock.monotonicNanos();
-   read.complete(slice);
-  }
- }
-}
+    void completeRead() {
+        if (read != null && !read.isDone()) {
+            ReplaySlice slice = joinNextSlices();
+            if (slice != null) {
+                lastUseNanos = clock.monotonicNanos();
+                read.complete(slice);
+            }
+        }
+    }
 
-void reportFailure() {
- if (hasFailed && isWaiting() && !isAssigned(cursor)) {
-  consumer.onJobFailure();
- }
-}
+    void reportFailure() {
+        if (hasFailed && isWaiting() && !isAssigned(cursor)) {
+            consumer.onJobFailure();
+        }
+    }
 
-private @Nullable ReplaySlice joinNextSlices() {
- ReplaySlice joined = null;
- for (Assignment assignment : assignments) {
-  assignment.releaseSlices(cursor);
-  for (ReplaySlice slice : assignment.getSlices()) {
-   if (joined == null ? slice.from() > cursor : !canJoinSlices(joined, slice)) {
-    return joined;
-   }
-   joined = joined == null ? slice : joined.appendSlice(slice);
-  }
- }
- return joined;
-}
+    private @Nullable ReplaySlice joinNextSlices() {
+        ReplaySlice joined = null;
+        for (Assignment assignment : assignments) {
+            assignment.releaseSlices(cursor);
+            for (ReplaySlice slice : assignment.getSlices()) {
+                if (joined == null ? slice.from() > cursor : !canJoinSlices(joined, slice)) {
+                    return joined;
+                }
+                joined = joined == null ? slice : joined.appendSlice(slice);
+            }
+        }
+        return joined;
+    }
 
-private boolean canJoinSlices(ReplaySlice first, ReplaySlice second) {
- return first.to() == second.from() && second.to() <= readLimit && first.estimateRowCount(cursor, readLimit) + second.estimateRowCount(cursor, readLimit) <= stepRowCount;
-}
+    private boolean canJoinSlices(ReplaySlice first, ReplaySlice second) {
+        return first.to() == second.from()
+                && second.to() <= readLimit
+                && first.estimateRowCount(cursor, readLimit) + second.estimateRowCount(cursor, readLimit)
+                        <= stepRowCount;
+    }
 }

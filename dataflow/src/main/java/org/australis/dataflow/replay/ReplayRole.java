@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplayRole {
     private static final Logger LOG = LoggerFactory.getLogger(ReplayRole.class);
 
-/** The names are part of the wire format. */
+    /** The names are part of the wire format. */
     public enum State {
         CURRENT,
         BLOCKED,
@@ -119,14 +119,20 @@ public final class ReplayRole {
             lastAdvanceNanos = nowNanos;
         }
         State previousState = state;
-state = switch (progress.backlog()) {
+        state = switch (progress.backlog()) {
             case NONE -> State.CURRENT;
             case UNCOMMITTED -> State.BLOCKED;
             case COMMITTED -> source == null ? State.REPLAYING : state == State.INSTALLING ? state : State.STANDING_BY;
-};
-if (state != previousState) {
-LOG.debug("{} changes from {} to {} at {}; peers: {}", fragment, previousState, state, Timestamps.format(progress.frontier()), peersByNode.values());
-}
+        };
+        if (state != previousState) {
+            LOG.debug(
+                    "{} changes from {} to {} at {}; peers: {}",
+                    fragment,
+                    previousState,
+                    state,
+                    Timestamps.format(progress.frontier()),
+                    peersByNode.values());
+        }
     }
 
     /** Records that the replica has adopted a peer's state. It replays by itself what a current peer has computed since. */
@@ -182,7 +188,7 @@ LOG.debug("{} changes from {} to {} at {}; peers: {}", fragment, previousState, 
     private boolean shouldStandByFor(Peer peer) {
         long peerFrontier = peer.report().frontier();
         // Frontiers move by whole jobs, and the fragments of a node should not decide differently.
-        long maxLead = 3 * ReplayService.MIN_JOB_DURATION;
+        long maxLead = 3 * ReplayService.BASE_JOB_DURATION;
         return switch (peer.report().state()) {
             case CURRENT -> peerFrontier > progress.frontier();
             // A peer that follows the commits is blocked between them, and one replica learns of the first commit

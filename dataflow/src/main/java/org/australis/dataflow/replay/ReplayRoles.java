@@ -23,6 +23,11 @@ public final class ReplayRoles {
     private static final RpcMethod<Reports, Reports> EXCHANGE_REPORTS =
             new RpcMethod<>("exchange_replay_reports", Reports.class, Reports.class);
 
+    /** The intermediate copies of one fragment transfer at most 250 kB/s. Each counts with at least {@link #MIN_COPY_BYTES}. */
+    private static final long NANOS_PER_COPIED_BYTE = 4000;
+
+    private static final long MIN_COPY_BYTES = 250_000;
+
     /** The request and the response of {@link #EXCHANGE_REPORTS}. */
     record Reports(String node, List<ReplayRole.Report> reports) {}
 
@@ -64,11 +69,11 @@ public final class ReplayRoles {
     }
 
     void updateRoles() {
-replicas.values().forEach(replica -> replica.progressUpdater().run());
-}
+        replicas.values().forEach(replica -> replica.progressUpdater().run());
+    }
 
-private void sendReports() {
-updateRoles();
+    private void sendReports() {
+        updateRoles();
         Map<String, List<ReplayRole.Report>> reportsByNode = new TreeMap<>();
         for (Replica replica : replicas.values()) {
             if (replica.role().getState() == ReplayRole.State.REPLAYING
@@ -127,13 +132,17 @@ updateRoles();
             ReplayRole.Report peer = role.findInstallableState();
             if (peer != null
                     && (installingBytes == 0 || installingBytes + peer.stateBytes() <= quotaBytes)
-                    && (peer.state() == ReplayRole.State.CURRENT || now >= nextIntermediateCopyNanos)) {
+                    && (peer.state() == ReplayRole.State.CURRENT || isIntermediateCopyDue(role, peer, now))) {
                 role.beginInstallation();
                 installingBytes += peer.stateBytes();
-                nextIntermediateCopyNanos = now
-                        + endpoint.timeouts().heartbeatIntervalNanos()
-                        + (long) ((double) endpoint.timeouts().sessionTimeoutNanos() * peer.stateBytes() / quotaBytes);
+                nextIntermediateCopyNanos = now + endpoint.timeouts().retryIntervalNanos();
             }
         }
+    }
+
+    private boolean isIntermediateCopyDue(ReplayRole role, ReplayRole.Report peer, long nowNanos) {
+        return nowNanos >= nextIntermediateCopyNanos
+                && (nowNanos - role.getLastCopyNanos()) / NANOS_PER_COPIED_BYTE
+                        >= Math.max(MIN_COPY_BYTES, peer.stateBytes());
     }
 }

@@ -5,10 +5,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.australis.core.time.Span;
 import org.australis.dataflow.step.WakeupTimer;
 import org.australis.transport.Endpoint;
@@ -34,10 +32,10 @@ final class ReplayScheduler implements OwnedJob.Listener {
     /** Until this time, a waiting reader does not risk the timeout of a further worker. */
     private long localExpiryNanos = Long.MIN_VALUE;
 
-    ReplayScheduler(Endpoint endpoint, WorkerDirectory workers, long minJobDuration) {
+    ReplayScheduler(Endpoint endpoint, WorkerDirectory workers, long baseJobDuration) {
         this.endpoint = endpoint;
         this.workers = workers;
-        sizer = new JobSizer(endpoint.environment(), minJobDuration);
+        sizer = new JobSizer(endpoint.environment(), baseJobDuration);
         timer = new WakeupTimer(endpoint.environment(), this::updateJobs);
     }
 
@@ -83,10 +81,14 @@ final class ReplayScheduler implements OwnedJob.Listener {
         long now = endpoint.monotonicNanos();
         List.copyOf(readers).forEach(ReplayReader::completeRead);
         List.copyOf(readers).forEach(ReplayReader::reportFailure);
-Predicate<ReplayReader> isIdle = reader -> reader.isIdleSince(now - 2 * endpoint.timeouts().sessionTimeoutNanos());
-if (readers.stream().anyMatch(reader -> reader.lacksJobSince(now - endpoint.timeouts().sessionTimeoutNanos())) && (isWindowFull() || listRunningJobs().stream().anyMatch(OwnedJob::lacksCredit))) {
-readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
-}
+        Predicate<ReplayReader> isIdle =
+                reader -> reader.isIdleSince(now - 2 * endpoint.timeouts().sessionTimeoutNanos());
+        if (readers.stream()
+                        .anyMatch(reader ->
+                                reader.lacksJobSince(now - endpoint.timeouts().sessionTimeoutNanos()))
+                && (isWindowFull() || listRunningJobs().stream().anyMatch(OwnedJob::lacksCredit))) {
+            readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
+        }
         for (OwnedJob job : jobs) {
             if (job.isRunning() && sizer.isTooLong(job)) {
                 job.endSession(OwnedJob.Outcome.FINISHED);
@@ -103,12 +105,17 @@ readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
     }
 
     private boolean isWindowFull() {
-return jobs.stream().mapToLong(OwnedJob::countBufferedBytes).sum() > endpoint.capacities().heapBytes() / 16;
-}
+        return jobs.stream().mapToLong(OwnedJob::countBufferedBytes).sum()
+                > endpoint.capacities().heapBytes() / 16;
+    }
 
-private void startJobs(long nowNanos) {
+    private void startJobs(long nowNanos) {
         if (nowNanos >= nextStartNanos) {
             nextStartNanos = Long.MAX_VALUE;
+            sizer.setScanLookback(readers.stream()
+                    .mapToLong(ReplayReader::getScanLookback)
+                    .max()
+                    .orElse(0));
             boolean hasStartedJob = true;
             while (hasStartedJob) {
                 hasStartedJob = tryStartJob();
@@ -119,20 +126,24 @@ private void startJobs(long nowNanos) {
     }
 
     private boolean tryStartJob() {
-Map<ReplayReader, Span> gaps = selectNextGaps();
-boolean isUrgent = hasBlockedReader(gaps);
-if (gaps.isEmpty() || !tryReserveJob(isUrgent)) {
-return false;
-}
-List<OwnedJob> runningJobs = listRunningJobs();
-String worker = workers.findWorker(runningJobs.stream().map(OwnedJob::getWorker).toList());
-boolean isRequired = isUrgent && (worker == null || endpoint.monotonicNanos() < localExpiryNanos) && runningJobs.stream().noneMatch(OwnedJob::isRequired);
-if (worker == null && !isRequired) {
-return false;
-}
-List<Assignment> assignments = new ArrayList<>();
-gaps.forEach((reader, gap) -> assignments.add(reader.addAssignment(gap.from(), Math.min(sizer.findJobEnd(gap.from()), gap.to()))));
-List<ReplayTask> tasks = assignments.stream()
+        Map<ReplayReader, Span> gaps = selectNextGaps();
+        boolean isUrgent = hasBlockedReader(gaps);
+        if (gaps.isEmpty() || !tryReserveJob(isUrgent)) {
+            return false;
+        }
+        List<OwnedJob> runningJobs = listRunningJobs();
+        String worker =
+                workers.findWorker(runningJobs.stream().map(OwnedJob::getWorker).toList());
+        boolean isRequired = isUrgent
+                && (worker == null || endpoint.monotonicNanos() < localExpiryNanos)
+                && runningJobs.stream().noneMatch(OwnedJob::isRequired);
+        if (worker == null && !isRequired) {
+            return false;
+        }
+        List<Assignment> assignments = new ArrayList<>();
+        gaps.forEach((reader, gap) ->
+                assignments.add(reader.addAssignment(gap.from(), Math.min(sizer.findJobEnd(gap.from()), gap.to()))));
+        List<ReplayTask> tasks = assignments.stream()
                 .map(assignment -> assignment.getReader().createTask(assignment))
                 .toList();
         jobs.add(new OwnedJob(
@@ -145,40 +156,55 @@ List<ReplayTask> tasks = assignments.stream()
     }
 
     /** Returns the first gaps of the readers that share the next job, which all begin within its span. It is empty if no job is due. */
-private Map<ReplayReader, Span> selectNextGaps() {
-boolean isWindowFull = isWindowFull();
-Map<Long, Map<ReplayReader, Span>> gapsByJobEnd = new TreeMap<>();
-for (ReplayReader reader : readers) {
-Span gap = reader.findFirstGap();
-if (gap != null && (!isWindowFull || gap.from() == reader.getCursor())) {
-gapsByJobEnd.computeIfAbsent(sizer.findJobEnd(gap.from()), _ -> new LinkedHashMap<>()).put(reader, gap);
-}
-}
-return gapsByJobEnd.values().stream().filter(this::isJobDue).min(Comparator.comparing(gaps -> !hasBlockedReader(gaps))).orElse(Map.of());
-}
+    private Map<ReplayReader, Span> selectNextGaps() {
+        boolean isWindowFull = isWindowFull();
+        Map<Long, Map<ReplayReader, Span>> gapsByJobEnd = new TreeMap<>();
+        for (ReplayReader reader : readers) {
+            Span gap = reader.findFirstGap();
+            if (gap != null && (!isWindowFull || gap.from() == reader.getCursor())) {
+                gapsByJobEnd
+                        .computeIfAbsent(sizer.findJobEnd(gap.from()), _ -> new LinkedHashMap<>())
+                        .put(reader, gap);
+            }
+        }
+        return gapsByJobEnd.values().stream()
+                .filter(this::isJobDue)
+                .min(Comparator.comparing(gaps -> !hasBlockedReader(gaps)))
+                .orElse(Map.of());
+    }
 
-/**
- * Each job is a pass over the log. So gaps that still grow with the commits wait until they fill a job, or until a reader has reached
- * its gap. That reader first lets the job end for which the others wait, since they will need the same span.
- */
-private boolean isJobDue(Map<ReplayReader, Span> gaps) {
-return gaps.entrySet().stream().anyMatch(gap -> gap.getValue().to() >= sizer.findJobEnd(gap.getValue().from()))
- || (hasBlockedReader(gaps) && listRunningJobs().stream().noneMatch(job -> job.isNextFor(ReplayReader::isWaiting) && job.getElapsedNanos() < endpoint.timeouts().sessionTimeoutNanos()));
-}
+    /**
+     * Each job is a pass over the log. So gaps that still grow with the commits wait until they fill a job, or until a reader has reached
+     * its gap. That reader first lets the job end for which the others wait, since they will need the same span.
+     */
+    private boolean isJobDue(Map<ReplayReader, Span> gaps) {
+        return gaps.entrySet().stream()
+                        .anyMatch(gap -> gap.getValue().to()
+                                >= sizer.findJobEnd(gap.getValue().from()))
+                || (hasBlockedReader(gaps)
+                        && listRunningJobs().stream()
+                                .noneMatch(job -> job.isNextFor(ReplayReader::isWaiting)
+                                        && job.getElapsedNanos()
+                                                < endpoint.timeouts().sessionTimeoutNanos()));
+    }
 
-private static boolean hasBlockedReader(Map<ReplayReader, Span> gaps) {
-return gaps.entrySet().stream().anyMatch(gap -> gap.getValue().from() == gap.getKey().getCursor());
-}
+    private static boolean hasBlockedReader(Map<ReplayReader, Span> gaps) {
+        return gaps.entrySet().stream()
+                .anyMatch(gap -> gap.getValue().from() == gap.getKey().getCursor());
+    }
 
-private List<OwnedJob> listRunningJobs() {
-return jobs.stream().filter(OwnedJob::isRunning).toList();
-}
+    private List<OwnedJob> listRunningJobs() {
+        return jobs.stream().filter(OwnedJob::isRunning).toList();
+    }
 
-/** Returns whether a further job may start. For a blocked reader, it ends the newest job that no reader waits for. */
-private boolean tryReserveJob(boolean isReaderBlocked) {
-if (isReaderBlocked && listRunningJobs().size() > MAX_JOB_COUNT) {
-listRunningJobs().reversed().stream().filter(job -> !job.isNextFor(ReplayReader::isWaiting)).findFirst().ifPresent(job -> job.endSession(OwnedJob.Outcome.FINISHED));
-}
-return listRunningJobs().size() < MAX_JOB_COUNT + (isReaderBlocked ? 1 : 0);
+    /** Returns whether a further job may start. For a blocked reader, it ends the newest job that no reader waits for. */
+    private boolean tryReserveJob(boolean isReaderBlocked) {
+        if (isReaderBlocked && listRunningJobs().size() > MAX_JOB_COUNT) {
+            listRunningJobs().reversed().stream()
+                    .filter(job -> !job.isNextFor(ReplayReader::isWaiting))
+                    .findFirst()
+                    .ifPresent(job -> job.endSession(OwnedJob.Outcome.FINISHED));
+        }
+        return listRunningJobs().size() < MAX_JOB_COUNT + (isReaderBlocked ? 1 : 0);
     }
 }

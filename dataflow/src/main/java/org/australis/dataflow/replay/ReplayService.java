@@ -10,8 +10,8 @@ import org.australis.transport.Endpoint;
 
 /** A node's part in all replays: it owns the jobs of its heads, runs those of any node, and agrees with its peers on who replays. */
 public final class ReplayService {
-    /** A job is at least this long, unless its input is not committed yet. */
-    public static final long MIN_JOB_DURATION = 10 * Timestamps.SECOND;
+    /** Scans with a lookback up to this duration share their jobs, whose spans are this duration times a power of 2. */
+    public static final long BASE_JOB_DURATION = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final ReplayWorker worker;
@@ -42,12 +42,12 @@ public final class ReplayService {
     /** Opens a reader whose first slice begins at {@code from}. Its jobs are no shorter than {@code scanLookback}, which each reads again. */
     public ReplayReader openReader(ReplayReader.Consumer consumer, long from, long scanLookback) {
         schedulersByJobDuration.values().removeIf(ReplayScheduler::isUnused);
-if (schedulersByJobDuration.isEmpty()) {
-endpoint.scheduler().execute(roles::updateRoles);
-}
+        if (schedulersByJobDuration.isEmpty()) {
+            endpoint.scheduler().execute(roles::updateRoles);
+        }
         return schedulersByJobDuration
                 .computeIfAbsent(
-                        Math.max(1, Math.ceilDiv(scanLookback, MIN_JOB_DURATION)) * MIN_JOB_DURATION,
+                        Math.max(1, Math.ceilDiv(scanLookback, BASE_JOB_DURATION)) * BASE_JOB_DURATION,
                         duration -> new ReplayScheduler(endpoint, workers, duration))
                 .openReader(consumer, from);
     }

@@ -41,12 +41,21 @@ public record ReplaySlice(
     }
 
     /** Returns this slice together with the one that follows it. */
-ReplaySlice appendSlice(ReplaySlice next) {
- List<List<EncodedRows>> joinedOutputs = IntStream.range(0, outputs.size()).mapToObj(index -> Stream.concat(outputs.get(index).stream(), next.outputs.get(index).stream()).toList()).toList();
- return new ReplaySlice(from, next.to, joinedOutputs, scanErrorCount + next.scanErrorCount, stageErrorCount + next.stageErrorCount, next.stageState);
-}
+    ReplaySlice appendSlice(ReplaySlice next) {
+        List<List<EncodedRows>> joinedOutputs = IntStream.range(0, outputs.size())
+                .mapToObj(index -> Stream.concat(outputs.get(index).stream(), next.outputs.get(index).stream())
+                        .toList())
+                .toList();
+        return new ReplaySlice(
+                from,
+                next.to,
+                joinedOutputs,
+                scanErrorCount + next.scanErrorCount,
+                stageErrorCount + next.stageErrorCount,
+                next.stageState);
+    }
 
-long estimateBytes() {
+    long estimateBytes() {
         return EncodedRows.EMPTY.estimateBufferedBytes()
                 + stageState.getSize()
                 + outputs.stream()

@@ -3,6 +3,7 @@ package org.australis.dataflow.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +20,8 @@ class CommittedReaderTest {
     private static final int SEGMENT_COUNT = 100;
     private static final long END = 50L * SEGMENT_COUNT;
 
-    private final InputCluster cluster = new InputCluster(1, new Capacities(64, 4 << 20, 256, 32 << 20, 96 << 20, HEAP_BYTES), List.of("home", "home"), true);
+    private final InputCluster cluster = new InputCluster(
+            1, new Capacities(64, 4 << 20, 256, 32 << 20, 96 << 20, HEAP_BYTES), List.of("home", "home"), true);
 
     @Test
     void nextMemberContinuesWhereAKilledOneHasStopped() {
@@ -38,7 +40,7 @@ class CommittedReaderTest {
         CommittedReader reader = openReader();
         cluster.world.runFor(30 * SECOND);
 
-        assertThat(reader.countBufferedBytes()).isBetween(HEAP_BYTES / 16, HEAP_BYTES / 12);
+        assertThat(reader.countBufferedBytes()).isBetween(HEAP_BYTES / 12, HEAP_BYTES / 10);
         assertThat(readTimes(reader, END)).hasSize((int) END);
     }
 
@@ -46,15 +48,20 @@ class CommittedReaderTest {
     void readOfUncommittedRowsFails() {
         cluster.members.forEach(member -> {
             member.commitHistory(SEGMENT_COUNT - 1);
-            member.appendLiveSegment(InputCluster.createSegment(InputCluster.createSet(0, 1), END - 50, END, List.of(new InputCluster.Row(END - 1, 0, 0))));
+            member.appendLiveSegment(InputCluster.createSegment(
+                    InputCluster.createSet(0, 1), END - 50, END, List.of(new InputCluster.Row(END - 1, 0, 0))));
         });
         CommittedReader reader = openReader();
 
-        assertThatThrownBy(() -> readTimes(reader, END)).hasMessageContaining("no reachable node has committed the rows of table events in region home");
+        assertThatThrownBy(() -> readTimes(reader, END))
+                .hasMessageContaining("no reachable node has committed the rows of table events in region home");
     }
 
     private CommittedReader openReader() {
-        return cluster.service.getCommittedInput().openReader("events", cluster.table.streams(), Selection.selectAll(InputCluster.SCHEMA), new Span(0, END));
+        return cluster.service
+                .getCommittedInput()
+                .openReader(
+                        "events", cluster.table.streams(), Selection.selectAll(InputCluster.SCHEMA), new Span(0, END));
     }
 
     private List<Long> readTimes(CommittedReader reader, long minEnd) {

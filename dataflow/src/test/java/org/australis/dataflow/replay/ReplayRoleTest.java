@@ -2,6 +2,7 @@ package org.australis.dataflow.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
+
 import java.util.List;
 import org.australis.core.io.Timeouts;
 import org.australis.dataflow.deployment.FragmentId;
@@ -39,8 +40,14 @@ class ReplayRoleTest {
 
     ReplayRoleTest() {
         runFor(SECOND / 2, () -> {});
-        leader = replicas.stream().filter(replica -> replica.role.getState() == State.REPLAYING).findFirst().orElseThrow();
-        standby = replicas.stream().filter(replica -> replica.role.isStandby()).findFirst().orElseThrow();
+        leader = replicas.stream()
+                .filter(replica -> replica.role.getState() == State.REPLAYING)
+                .findFirst()
+                .orElseThrow();
+        standby = replicas.stream()
+                .filter(replica -> replica.role.isStandby())
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test
@@ -90,14 +97,14 @@ class ReplayRoleTest {
         assertThat(standby.role.getState()).isEqualTo(State.REPLAYING);
     }
 
-private void runFor(long durationNanos, Runnable tickAction) {
-for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += TICK_NANOS) {
-tickAction.run();
-replicas.forEach(Replica::updateRole);
-for (int index = 0; isConnected && index < replicas.size(); index++) {
-Replica sender = replicas.get(index);
-replicas.get(1 - index).role.recordReport(sender.node, sender.role.createReport(), nowNanos);
-}
-}
-}
+    private void runFor(long durationNanos, Runnable tickAction) {
+        for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += TICK_NANOS) {
+            tickAction.run();
+            replicas.forEach(Replica::updateRole);
+            for (int index = 0; isConnected && index < replicas.size(); index++) {
+                Replica sender = replicas.get(index);
+                replicas.get(1 - index).role.recordReport(sender.node, sender.role.createReport(), nowNanos);
+            }
+        }
+    }
 }

@@ -29,7 +29,7 @@ public final class CommittedInput {
     }
 
     public CommittedReader openReader(List<Source> sources) {
-        long windowBytes = endpoint.capacities().heapBytes() / 16 / Math.max(1, sources.size());
+        long windowBytes = endpoint.capacities().heapBytes() / 12 / Math.max(1, sources.size());
         return new CommittedReader(
                 endpoint,
                 sources,
