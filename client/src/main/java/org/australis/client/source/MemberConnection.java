@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.SourceMessage;
@@ -91,20 +92,20 @@ final class MemberConnection {
         return true;
     }
 
-    /** Sends a segment as backlog, or returns false for lack of credit. */
-    boolean trySendBacklog(PendingSegment segment) {
+    /** Opens the backlog session if needed, and returns whether it has credit. */
+    boolean requestBacklogCredit() {
         if (backlogSession == null) {
             backlogSession =
                     endpoint.messenger().connect(name, Service.SOURCE, TrafficClass.INGEST, new Handler(false));
         }
-        if ((!backlogSizes.isEmpty() && backlogBytes >= backlogCreditBytes) || !backlogSession.isWritable()) {
-            return false;
-        }
-        SourceMessage.Segment message = segment.createMessage(false);
-        backlogSession.send(message::write);
+        return (backlogSizes.isEmpty() || backlogBytes < backlogCreditBytes) && backlogSession.isWritable();
+    }
+
+    /** Call it after {@link #requestBacklogCredit} has returned true. */
+    void sendBacklog(SourceMessage.Segment message) {
+        Objects.requireNonNull(backlogSession).send(message::write);
         backlogSizes.add(message.estimateMemoryBytes());
         backlogBytes += backlogSizes.getLast();
-        return true;
     }
 
     /** Closes the backlog session if it awaits no receipt, which returns its credit to the other sources. */

@@ -14,9 +14,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.australis.core.AustralisException;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Hole;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
@@ -32,9 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PartitionChannel implements MemberConnection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionChannel.class);
-    private static final long LONG_OUTAGE_NANOS = 10 * Timestamps.SECOND;
-    /** After a long outage the queries need this long to catch up with live input. See journal/overload-recovery.md. */
-    private static final long BACKLOG_DELAY_NANOS = 3 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final String table;
@@ -44,6 +39,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final List<String> streams = new ArrayList<>();
     private final CommitTracker commitTracker = new CommitTracker(this::enqueue, this::finishSegment);
     private final HoleMonitor holeMonitor;
+    private final SegmentJoiner joiner;
     private final SequencedSet<Long> unfinishedIds = new LinkedHashSet<>();
     /** The unfinished segments that are still live, whether or not they have been sent. */
     private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
@@ -51,6 +47,9 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final NavigableMap<Long, PendingSegment> unsentSegments = new TreeMap<>();
     /** The segments that have been sent to the primary and have no receipt. */
     private final Map<Long, PendingSegment> sentSegments = new HashMap<>();
+
+    /** The parts of the joined transmissions among them, by the id of the message. */
+    private final Map<Long, List<PendingSegment>> sentParts = new HashMap<>();
     /** The segments that the primary could not take yet. */
     private final Set<PendingSegment> deferredSegments = new LinkedHashSet<>();
     /**
@@ -65,17 +64,21 @@ final class PartitionChannel implements MemberConnection.Listener {
     private long epoch;
     private long resendNanos;
     private long pausedResendNanos;
-    private long lastPrimaryNanos;
-    private long backlogStartNanos;
+
     private boolean closed;
 
     PartitionChannel(
-            Endpoint endpoint, String table, String region, List<String> memberNames, Consumer<Hole> holeListener) {
+            Endpoint endpoint,
+            String table,
+            String region,
+            int timeColumn,
+            List<String> memberNames,
+            Consumer<Hole> holeListener) {
         holeMonitor = new HoleMonitor(holeListener);
         this.endpoint = endpoint;
         this.table = table;
         this.region = region;
-        lastPrimaryNanos = endpoint.monotonicNanos();
+        joiner = new SegmentJoiner(endpoint.capacities(), timeColumn);
         addMembers(memberNames);
     }
 
@@ -185,10 +188,38 @@ final class PartitionChannel implements MemberConnection.Listener {
     }
 
     private void handleReceipt(MemberConnection member, MemberMessage.Receipt receipt) {
-        PendingSegment segment = member.equals(primary) ? sentSegments.remove(receipt.segmentId()) : null;
-        if (segment == null) {
+        if (!member.equals(primary)) {
             return;
         }
+        List<PendingSegment> parts = sentParts.remove(receipt.segmentId());
+        PendingSegment segment = sentSegments.remove(receipt.segmentId());
+        if (parts != null) {
+            handleJoinedReceipt(parts, receipt);
+        } else if (segment != null) {
+            applyReceipt(segment, receipt);
+        }
+    }
+
+    /** Unless the primary has taken all rows, each part is sent alone and gets its own outcome. */
+    private void handleJoinedReceipt(List<PendingSegment> parts, MemberMessage.Receipt receipt) {
+        boolean appliesToParts = receipt.position() != null
+                && receipt.refusal() == null
+                && receipt.details().abandonedRows().isEmpty();
+        for (PendingSegment part : parts) {
+            if (sentSegments.remove(part.id) == null) {
+                continue;
+            }
+            if (appliesToParts) {
+                applyReceipt(part, receipt);
+            } else {
+                part.unansweredCount--;
+                part.joinedParts = List.of();
+                enqueue(part);
+            }
+        }
+    }
+
+    private void applyReceipt(PendingSegment segment, MemberMessage.Receipt receipt) {
         segment.unansweredCount--;
         if (receipt.position() != null) {
             deferralCause = "";
@@ -269,6 +300,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     private void requeueSentSegments() {
         sentSegments.values().forEach(this::enqueue);
         sentSegments.clear();
+        sentParts.clear();
     }
 
     private void enqueue(PendingSegment segment) {
@@ -284,15 +316,10 @@ final class PartitionChannel implements MemberConnection.Listener {
         }
         MemberConnection target = primary;
         if (target != null) {
-            if (now - lastPrimaryNanos > LONG_OUTAGE_NANOS) {
-                backlogStartNanos = now + BACKLOG_DELAY_NANOS;
-            }
-            lastPrimaryNanos = now;
+
             long firstLiveId = liveSegments.isEmpty() ? Long.MAX_VALUE : liveSegments.firstKey();
-            sendToPrimary(unsentSegments.tailMap(firstLiveId, true), target::trySendLive);
-            if (now >= backlogStartNanos) {
-                sendToPrimary(unsentSegments.headMap(firstLiveId, false), target::trySendBacklog);
-            }
+            sendLiveSegments(unsentSegments.tailMap(firstLiveId, true), target);
+            sendBacklog(unsentSegments.headMap(firstLiveId, false), target);
         }
         for (MemberConnection member : members.values()) {
             if (!member.equals(target) && needsCopies(member)) {
@@ -308,13 +335,28 @@ final class PartitionChannel implements MemberConnection.Listener {
         return backup.isInHomeRegion() || (!isFedByPrimary && backup.isReachable());
     }
 
-    private void sendToPrimary(NavigableMap<Long, PendingSegment> segments, Predicate<PendingSegment> sender) {
-        while (!segments.isEmpty() && sender.test(segments.firstEntry().getValue())) {
-            PendingSegment segment = segments.pollFirstEntry().getValue();
-            segment.latestReceiptPosition = null;
-            segment.unansweredCount++;
-            sentSegments.put(segment.id, segment);
+    private void sendLiveSegments(NavigableMap<Long, PendingSegment> segments, MemberConnection target) {
+        while (!segments.isEmpty() && target.trySendLive(segments.firstEntry().getValue())) {
+            recordTransmission(segments.firstEntry().getValue());
         }
+    }
+
+    private void sendBacklog(NavigableMap<Long, PendingSegment> segments, MemberConnection target) {
+        while (!segments.isEmpty() && target.requestBacklogCredit()) {
+            SegmentJoiner.Transmission transmission = joiner.createTransmission(segments);
+            target.sendBacklog(transmission.message());
+            transmission.parts().forEach(this::recordTransmission);
+            if (transmission.parts().size() > 1) {
+                sentParts.put(transmission.message().id(), transmission.parts());
+            }
+        }
+    }
+
+    private void recordTransmission(PendingSegment segment) {
+        unsentSegments.remove(segment.id);
+        segment.latestReceiptPosition = null;
+        segment.unansweredCount++;
+        sentSegments.put(segment.id, segment);
     }
 
     private @Nullable MemberConnection findReachableBackup() {

@@ -34,6 +34,10 @@ final class PendingSegment {
     /** Its transmissions without a receipt. Each of them may still reach a primary. */
     int unansweredCount;
 
+    /** The parts of its joined transmission, which a resend keeps since a trimmed entry cannot be cut. Empty forbids joining. */
+    @Nullable
+    List<PendingSegment> joinedParts;
+
     private final @Nullable PauseHandler pauseHandler;
     private final long originNanos;
     private final Spool.Entry entry;
@@ -67,6 +71,10 @@ final class PendingSegment {
 
     boolean isLive(long now) {
         return getAgeNanos(now) <= MAX_LIVE_AGE_NANOS;
+    }
+
+    SegmentExtent getExtent() {
+        return entry.extent();
     }
 
     int getByteCount() {

@@ -57,6 +57,7 @@ public final class SourceSender {
     private final Map<Long, PendingSegment> unroutedSegments = new LinkedHashMap<>();
     private Map<String, List<String>> membersByRegion = Map.of();
     private SegmentExtent lastExtent = SegmentExtent.NONE;
+    private int timeColumn;
     private long unacknowledgedBytes;
     private long nextSegmentId = 1;
     private long nextDescribeNanos;
@@ -245,7 +246,9 @@ public final class SourceSender {
         }
         channelsByRegion
                 .computeIfAbsent(
-                        region, _ -> new PartitionChannel(endpoint, table, region, listMembers(region), holeListener))
+                        region,
+                        _ -> new PartitionChannel(
+                                endpoint, table, region, timeColumn, listMembers(region), holeListener))
                 .addSegment(segment);
         return true;
     }
@@ -282,6 +285,7 @@ public final class SourceSender {
                 description -> {
                     description.streams().forEach(stream -> regionsByStream.put(stream.name(), stream.region()));
                     membersByRegion = description.membersByRegion();
+                    timeColumn = description.definition().timeColumn();
                     finishDescription(startNanos, null, description.mayBeStale());
                 },
                 error -> finishDescription(startNanos, error, false));

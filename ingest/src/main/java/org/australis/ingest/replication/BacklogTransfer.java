@@ -8,6 +8,7 @@ import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EntryRange;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ final class BacklogTransfer implements PeerSession.Handler {
     private final PeerMessage.Round round;
     private final Runnable failureListener;
     private final long windowBytes;
+    private final long startNanos;
     /** The first is the round's own session, which this transfer does not close. */
     private final List<PeerSession> stripes = new ArrayList<>();
 
@@ -44,6 +46,7 @@ final class BacklogTransfer implements PeerSession.Handler {
     private long nextIndex;
     private long endIndex;
     private long unacknowledgedBytes;
+    private long totalBytes;
     /** The blocks that are being read or are ready. */
     private int unsentBlockCount;
 
@@ -70,6 +73,7 @@ final class BacklogTransfer implements PeerSession.Handler {
                 capacities.creditBytes(),
                 (long) MAX_STRIPE_COUNT * capacities.creditBytes());
         stripes.add(session);
+        startNanos = replica.endpoint.monotonicNanos();
     }
 
     /** Sends the entries {@code [firstIndex, newEndIndex)}. The backup must have acknowledged all earlier ones. */
@@ -103,6 +107,12 @@ final class BacklogTransfer implements PeerSession.Handler {
     }
 
     void close() {
+        LOG.info(
+                "Transferred {} bytes of {} to {} in {} ms",
+                totalBytes - unacknowledgedBytes,
+                replica.getEntry().id(),
+                backupName,
+                (replica.endpoint.monotonicNanos() - startNanos) / Timestamps.MILLISECOND);
         closed = true;
         stripes.subList(1, stripes.size()).forEach(PeerSession::close);
     }
@@ -151,6 +161,7 @@ final class BacklogTransfer implements PeerSession.Handler {
         nextIndex = range.endIndex();
         unacknowledgedRanges.add(range);
         unacknowledgedBytes += range.byteCount();
+        totalBytes += range.byteCount();
         unsentBlockCount++;
         boolean triesCompression = compressionCountdown-- <= 0;
         Futures.addCallbacks(
