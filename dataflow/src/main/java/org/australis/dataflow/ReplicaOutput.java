@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.core.io.Timeouts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,7 +61,7 @@ final class ReplicaOutput {
             long limit = isLastStage ? Math.max(feed.getRetainedFrom(), durableFrontier) : Timestamps.END;
             gates.add(new DeliveryGate(
                     endpoint.environment(),
-                    new LiveBroadcaster(endpoint, Math.min(feed.getStableFrontier(), limit)),
+                    new LiveBroadcaster(endpoint, Math.min(feed.getStableFrontier(), limit), isLastStage ? computeHoldNanos(endpoint.timeouts(), entry) : 0),
                     limit,
                     absence.withCause(MissingInput.Cause.UNCOMMITTED),
                     entry.stages().get(id.stage()).deadlineNanos(),
@@ -189,7 +190,13 @@ final class ReplicaOutput {
         gates.forEach(gate -> gate.announceFailure(reason));
     }
 
-    void close() {
+    /** See {@link LiveBroadcaster#poll}. */
+void poll(long nextPollNanos) { gates.getFirst().getBroadcaster().poll(nextPollNanos); }
+
+void close() {
         gates.forEach(DeliveryGate::close);
     }
+
+    /** A later stage needs each boundary at once. A subscriber can wait for up to two polls, within a sixth of the bound. */
+private static long computeHoldNanos(Timeouts timeouts, QueryEntry query) { long periodNanos = timeouts.retryIntervalNanos(); return Math.min(2, query.maxDelayNanos() / 6 / periodNanos) * periodNanos; }
 }

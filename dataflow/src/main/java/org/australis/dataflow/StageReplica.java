@@ -94,7 +94,10 @@ final class StageReplica {
     void poll(long now) {
         StageRun run = findRun();
         if (now >= nextFullPollNanos) {
-            nextFullPollNanos = now + endpoint.timeouts().retryIntervalNanos();
+            // All replicas of a node have the same phase, so their messages share frames.
+long periodNanos = endpoint.timeouts().retryIntervalNanos();
+nextFullPollNanos = now - Math.floorMod(now, periodNanos) + periodNanos;
+output.poll(now + periodNanos);
             pollAllParts(now);
         } else if (output.getStableOriginNanos()
                         < now - query.getEntry().stages().get(id.stage()).deadlineNanos() / 2

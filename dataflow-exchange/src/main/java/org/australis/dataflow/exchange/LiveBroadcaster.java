@@ -1,5 +1,6 @@
 package org.australis.dataflow.exchange;
 
+import org.australis.dataflow.feed.Label;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,7 +53,13 @@ public final class LiveBroadcaster {
     private final Endpoint endpoint;
     private final Map<Session, Subscriber> subscribers = new LinkedHashMap<>();
     private final ArrayList<Entry> history = new ArrayList<>();
-    private long firstSequence;
+    private final long maxHoldNanos;
+/** Consecutive segments without rows that have not been sent. */
+private FeedMessage.@Nullable Data heldData;
+
+private long holdEndNanos;
+private Label newestLabel = Label.STABLE;
+private long firstSequence;
     private long historyBytes;
 
     private long stableFrontier;
@@ -64,15 +71,17 @@ public final class LiveBroadcaster {
     private FeedMessage.Lag lag = FeedMessage.Lag.NONE;
     private boolean isStatusScheduled;
 
-    public LiveBroadcaster(Endpoint endpoint, long stableFrontier) {
+    /** Recent segments without rows are joined into one for at most {@code maxHoldNanos}. */
+public LiveBroadcaster(Endpoint endpoint, long stableFrontier, long maxHoldNanos) {
+this.maxHoldNanos = maxHoldNanos;
         this.endpoint = endpoint;
         this.stableFrontier = stableFrontier;
         liveFrontier = stableFrontier;
     }
 
     public void addSubscriber(Session session, long from) {
-        expireHistory();
-        subscribers.put(session, new Subscriber(session, from, firstSequence));
+        pushHeldData();
+expireHistory(); subscribers.put(session, new Subscriber(session, from, firstSequence));
         onWritable(session);
     }
 
@@ -100,12 +109,25 @@ public final class LiveBroadcaster {
         }
         boolean extendsOutput = segment.to() > liveFrontier;
         liveFrontier = Math.max(liveFrontier, segment.to());
-        pushMessage(
-                new FeedMessage.Data(segment.loadIntoMemory(), originNanos),
-                segment.to(),
-                segment.estimateBytes(),
-                extendsOutput);
+        boolean hasNewLabel = !segment.getLabel().equals(newestLabel);
+newestLabel = extendsOutput ? segment.getLabel() : newestLabel;
+long now = endpoint.monotonicNanos();
+        if (!extendsOutput || segment.getRowCount() > 0 || hasNewLabel || maxHoldNanos == 0 || originNanos < now - 2 * maxHoldNanos) {
+            pushHeldData();
+            pushData(new FeedMessage.Data(segment.loadIntoMemory(), originNanos), extendsOutput);
+            return;
+        }
+        Segment joined = heldData == null ? null : heldData.segment().tryExtend(segment);
+        if (joined == null) { pushHeldData(); holdEndNanos = now + maxHoldNanos; }
+        heldData = new FeedMessage.Data(Objects.requireNonNullElse(joined, segment), originNanos);
     }
+
+    /** Sends the segments without rows that cannot wait until {@code nextPollNanos}. */
+    public void poll(long nextPollNanos) { if (nextPollNanos > holdEndNanos) { pushHeldData(); } }
+
+    private void pushHeldData() { FeedMessage.Data data = heldData; if (data != null) { heldData = null; pushData(data, true); } }
+
+    private void pushData(FeedMessage.Data data, boolean extendsOutput) { pushMessage(data, data.segment().to(), data.segment().estimateBytes(), extendsOutput); }
 
     public long getLiveFrontier() {
         return liveFrontier;
@@ -118,7 +140,8 @@ public final class LiveBroadcaster {
     /** Declares that the tentative segments of a span are stable, and with them everything before it. */
     public void publishConfirmation(Span span, long digest) {
         stableFrontier = Math.max(stableFrontier, span.to());
-        pushMessage(new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES, false);
+        pushHeldData();
+pushMessage(new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES, false);
     }
 
     private void pushMessage(FeedMessage message, long end, int byteCount, boolean extendsOutput) {
@@ -179,6 +202,7 @@ public final class LiveBroadcaster {
     }
 
     private void scheduleStatus() {
+pushHeldData();
         subscribers.values().forEach(subscriber -> subscriber.needsStatus = true);
         if (!isStatusScheduled) {
             isStatusScheduled = true;

@@ -140,8 +140,7 @@ public final class Segment {
     }
 
     /** Returns this segment extended by the next one if that adds no row and no information; otherwise null. */
-    @Nullable
-    Segment tryExtend(Segment next) {
+    public @Nullable Segment tryExtend(Segment next) {
         boolean extendable =
                 to == next.from && next.getRowCount() == 0 && payload.isWithin(from, to) && label.equals(next.label);
         return extendable ? new Segment(from, next.to, label, payload) : null;

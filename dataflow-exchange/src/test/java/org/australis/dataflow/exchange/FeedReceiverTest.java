@@ -56,7 +56,7 @@ class FeedReceiverTest {
 
         TestReplica(String nodeName) {
             Endpoint endpoint = network.startNode(nodeName);
-            broadcaster = new LiveBroadcaster(endpoint, 0);
+            broadcaster = new LiveBroadcaster(endpoint, 0, 0);
             endpoint.messenger().listen(Service.FEED, _ -> this);
         }
 

@@ -1,5 +1,6 @@
 package org.australis.dataflow.exchange;
 
+import org.australis.transport.Endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -27,7 +28,7 @@ class LiveBroadcasterTest {
     @Test
     void subscriberOnASaturatedConnectionLearnsTheStableFrontier() {
         TestNetwork network = new TestNetwork();
-        LiveBroadcaster broadcaster = new LiveBroadcaster(network.startNode("a"), 0);
+        LiveBroadcaster broadcaster = new LiveBroadcaster(network.startNode("a"), 0, 0);
         Session session = createSession();
         broadcaster.addSubscriber(session, 0);
         List<MissingInput> missing =
@@ -49,7 +50,7 @@ class LiveBroadcasterTest {
     @Test
     void liveSegmentOvertakesLaterVersionsOfEarlierSpans() {
         TestNetwork network = new TestNetwork();
-        LiveBroadcaster broadcaster = new LiveBroadcaster(network.startNode("a"), 0);
+        LiveBroadcaster broadcaster = new LiveBroadcaster(network.startNode("a"), 0, 0);
         List<MissingInput> missing =
                 List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("1"), "", 0));
         broadcaster.pushSegment(Segment.create(0, 100, Batch.EMPTY, missing), 0);
@@ -68,7 +69,25 @@ class LiveBroadcasterTest {
                 .containsExactly(100L, 0L, 1L);
     }
 
-    @SuppressWarnings("unchecked")
+    @Test
+void segmentsWithoutRowsShareAMessageUntilTheLabelChanges() {
+ TestNetwork network = new TestNetwork();
+ Endpoint endpoint = network.startNode("a");
+ LiveBroadcaster broadcaster = new LiveBroadcaster(endpoint, 0, Timestamps.SECOND);
+ allowedMessageCount = 100;
+ broadcaster.addSubscriber(createSession(), 0);
+ long now = endpoint.monotonicNanos();
+ List<MissingInput> missing = List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("1"), "", 0));
+
+ for (long time = 0; time <= 10; time++) {
+   broadcaster.pushSegment(Segment.create(time, time + 1, Batch.EMPTY, time < 10 ? List.of() : missing), now);
+   broadcaster.poll(now + (time == 4 ? 2 : 1) * Timestamps.SECOND);
+ }
+
+ assertThat(sentMessages.stream().skip(1)).map(message -> ((FeedMessage.Data) message).segment().to()).containsExactly(5L, 10L, 11L);
+}
+
+@SuppressWarnings("unchecked")
     private Session createSession() {
         return (Session) Proxy.newProxyInstance(
                 Session.class.getClassLoader(),
