@@ -1,10 +1,10 @@
 package org.australis.dataflow;
 
-import org.australis.core.io.Timeouts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.io.Timeouts;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -61,7 +61,10 @@ final class ReplicaOutput {
             long limit = isLastStage ? Math.max(feed.getRetainedFrom(), durableFrontier) : Timestamps.END;
             gates.add(new DeliveryGate(
                     endpoint.environment(),
-                    new LiveBroadcaster(endpoint, Math.min(feed.getStableFrontier(), limit), isLastStage ? computeHoldNanos(endpoint.timeouts(), entry) : 0),
+                    new LiveBroadcaster(
+                            endpoint,
+                            Math.min(feed.getStableFrontier(), limit),
+                            isLastStage ? computeHoldNanos(endpoint.timeouts(), entry) : 0),
                     limit,
                     absence.withCause(MissingInput.Cause.UNCOMMITTED),
                     entry.stages().get(id.stage()).deadlineNanos(),
@@ -191,12 +194,17 @@ final class ReplicaOutput {
     }
 
     /** See {@link LiveBroadcaster#poll}. */
-void poll(long nextPollNanos) { gates.getFirst().getBroadcaster().poll(nextPollNanos); }
+    void poll(long nextPollNanos) {
+        gates.getFirst().getBroadcaster().poll(nextPollNanos);
+    }
 
-void close() {
+    void close() {
         gates.forEach(DeliveryGate::close);
     }
 
     /** A later stage needs each boundary at once. A subscriber can wait for up to two polls, within a sixth of the bound. */
-private static long computeHoldNanos(Timeouts timeouts, QueryEntry query) { long periodNanos = timeouts.retryIntervalNanos(); return Math.min(2, query.maxDelayNanos() / 6 / periodNanos) * periodNanos; }
+    private static long computeHoldNanos(Timeouts timeouts, QueryEntry query) {
+        long periodNanos = timeouts.retryIntervalNanos();
+        return Math.min(2, query.maxDelayNanos() / 6 / periodNanos) * periodNanos;
+    }
 }

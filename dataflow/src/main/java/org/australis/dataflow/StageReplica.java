@@ -95,9 +95,9 @@ final class StageReplica {
         StageRun run = findRun();
         if (now >= nextFullPollNanos) {
             // All replicas of a node have the same phase, so their messages share frames.
-long periodNanos = endpoint.timeouts().retryIntervalNanos();
-nextFullPollNanos = now - Math.floorMod(now, periodNanos) + periodNanos;
-output.poll(now + periodNanos);
+            long periodNanos = endpoint.timeouts().retryIntervalNanos();
+            nextFullPollNanos = now - Math.floorMod(now, periodNanos) + periodNanos;
+            output.poll(now + periodNanos);
             pollAllParts(now);
         } else if (output.getStableOriginNanos()
                         < now - query.getEntry().stages().get(id.stage()).deadlineNanos() / 2

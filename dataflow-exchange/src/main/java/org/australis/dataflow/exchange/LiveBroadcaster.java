@@ -1,6 +1,5 @@
 package org.australis.dataflow.exchange;
 
-import org.australis.dataflow.feed.Label;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedMessage;
+import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
@@ -54,12 +54,12 @@ public final class LiveBroadcaster {
     private final Map<Session, Subscriber> subscribers = new LinkedHashMap<>();
     private final ArrayList<Entry> history = new ArrayList<>();
     private final long maxHoldNanos;
-/** Consecutive segments without rows that have not been sent. */
-private FeedMessage.@Nullable Data heldData;
+    /** Consecutive segments without rows that have not been sent. */
+    private FeedMessage.@Nullable Data heldData;
 
-private long holdEndNanos;
-private Label newestLabel = Label.STABLE;
-private long firstSequence;
+    private long holdEndNanos;
+    private Label newestLabel = Label.STABLE;
+    private long firstSequence;
     private long historyBytes;
 
     private long stableFrontier;
@@ -72,8 +72,8 @@ private long firstSequence;
     private boolean isStatusScheduled;
 
     /** Recent segments without rows are joined into one for at most {@code maxHoldNanos}. */
-public LiveBroadcaster(Endpoint endpoint, long stableFrontier, long maxHoldNanos) {
-this.maxHoldNanos = maxHoldNanos;
+    public LiveBroadcaster(Endpoint endpoint, long stableFrontier, long maxHoldNanos) {
+        this.maxHoldNanos = maxHoldNanos;
         this.endpoint = endpoint;
         this.stableFrontier = stableFrontier;
         liveFrontier = stableFrontier;
@@ -81,7 +81,8 @@ this.maxHoldNanos = maxHoldNanos;
 
     public void addSubscriber(Session session, long from) {
         pushHeldData();
-expireHistory(); subscribers.put(session, new Subscriber(session, from, firstSequence));
+        expireHistory();
+        subscribers.put(session, new Subscriber(session, from, firstSequence));
         onWritable(session);
     }
 
@@ -110,24 +111,43 @@ expireHistory(); subscribers.put(session, new Subscriber(session, from, firstSeq
         boolean extendsOutput = segment.to() > liveFrontier;
         liveFrontier = Math.max(liveFrontier, segment.to());
         boolean hasNewLabel = !segment.getLabel().equals(newestLabel);
-newestLabel = extendsOutput ? segment.getLabel() : newestLabel;
-long now = endpoint.monotonicNanos();
-        if (!extendsOutput || segment.getRowCount() > 0 || hasNewLabel || maxHoldNanos == 0 || originNanos < now - 2 * maxHoldNanos) {
+        newestLabel = extendsOutput ? segment.getLabel() : newestLabel;
+        long now = endpoint.monotonicNanos();
+        if (!extendsOutput
+                || segment.getRowCount() > 0
+                || hasNewLabel
+                || maxHoldNanos == 0
+                || originNanos < now - 2 * maxHoldNanos) {
             pushHeldData();
             pushData(new FeedMessage.Data(segment.loadIntoMemory(), originNanos), extendsOutput);
             return;
         }
         Segment joined = heldData == null ? null : heldData.segment().tryExtend(segment);
-        if (joined == null) { pushHeldData(); holdEndNanos = now + maxHoldNanos; }
+        if (joined == null) {
+            pushHeldData();
+            holdEndNanos = now + maxHoldNanos;
+        }
         heldData = new FeedMessage.Data(Objects.requireNonNullElse(joined, segment), originNanos);
     }
 
     /** Sends the segments without rows that cannot wait until {@code nextPollNanos}. */
-    public void poll(long nextPollNanos) { if (nextPollNanos > holdEndNanos) { pushHeldData(); } }
+    public void poll(long nextPollNanos) {
+        if (nextPollNanos > holdEndNanos) {
+            pushHeldData();
+        }
+    }
 
-    private void pushHeldData() { FeedMessage.Data data = heldData; if (data != null) { heldData = null; pushData(data, true); } }
+    private void pushHeldData() {
+        FeedMessage.Data data = heldData;
+        if (data != null) {
+            heldData = null;
+            pushData(data, true);
+        }
+    }
 
-    private void pushData(FeedMessage.Data data, boolean extendsOutput) { pushMessage(data, data.segment().to(), data.segment().estimateBytes(), extendsOutput); }
+    private void pushData(FeedMessage.Data data, boolean extendsOutput) {
+        pushMessage(data, data.segment().to(), data.segment().estimateBytes(), extendsOutput);
+    }
 
     public long getLiveFrontier() {
         return liveFrontier;
@@ -141,7 +161,7 @@ long now = endpoint.monotonicNanos();
     public void publishConfirmation(Span span, long digest) {
         stableFrontier = Math.max(stableFrontier, span.to());
         pushHeldData();
-pushMessage(new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES, false);
+        pushMessage(new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES, false);
     }
 
     private void pushMessage(FeedMessage message, long end, int byteCount, boolean extendsOutput) {
@@ -202,7 +222,7 @@ pushMessage(new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES
     }
 
     private void scheduleStatus() {
-pushHeldData();
+        pushHeldData();
         subscribers.values().forEach(subscriber -> subscriber.needsStatus = true);
         if (!isStatusScheduled) {
             isStatusScheduled = true;

@@ -1,6 +1,5 @@
 package org.australis.dataflow.exchange;
 
-import org.australis.transport.Endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -16,6 +15,7 @@ import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.transport.Endpoint;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.TestNetwork;
 import org.junit.jupiter.api.Test;
@@ -70,24 +70,27 @@ class LiveBroadcasterTest {
     }
 
     @Test
-void segmentsWithoutRowsShareAMessageUntilTheLabelChanges() {
- TestNetwork network = new TestNetwork();
- Endpoint endpoint = network.startNode("a");
- LiveBroadcaster broadcaster = new LiveBroadcaster(endpoint, 0, Timestamps.SECOND);
- allowedMessageCount = 100;
- broadcaster.addSubscriber(createSession(), 0);
- long now = endpoint.monotonicNanos();
- List<MissingInput> missing = List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("1"), "", 0));
+    void segmentsWithoutRowsShareAMessageUntilTheLabelChanges() {
+        TestNetwork network = new TestNetwork();
+        Endpoint endpoint = network.startNode("a");
+        LiveBroadcaster broadcaster = new LiveBroadcaster(endpoint, 0, Timestamps.SECOND);
+        allowedMessageCount = 100;
+        broadcaster.addSubscriber(createSession(), 0);
+        long now = endpoint.monotonicNanos();
+        List<MissingInput> missing =
+                List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("1"), "", 0));
 
- for (long time = 0; time <= 10; time++) {
-   broadcaster.pushSegment(Segment.create(time, time + 1, Batch.EMPTY, time < 10 ? List.of() : missing), now);
-   broadcaster.poll(now + (time == 4 ? 2 : 1) * Timestamps.SECOND);
- }
+        for (long time = 0; time <= 10; time++) {
+            broadcaster.pushSegment(Segment.create(time, time + 1, Batch.EMPTY, time < 10 ? List.of() : missing), now);
+            broadcaster.poll(now + (time == 4 ? 2 : 1) * Timestamps.SECOND);
+        }
 
- assertThat(sentMessages.stream().skip(1)).map(message -> ((FeedMessage.Data) message).segment().to()).containsExactly(5L, 10L, 11L);
-}
+        assertThat(sentMessages.stream().skip(1))
+                .map(message -> ((FeedMessage.Data) message).segment().to())
+                .containsExactly(5L, 10L, 11L);
+    }
 
-@SuppressWarnings("unchecked")
+    @SuppressWarnings("unchecked")
     private Session createSession() {
         return (Session) Proxy.newProxyInstance(
                 Session.class.getClassLoader(),

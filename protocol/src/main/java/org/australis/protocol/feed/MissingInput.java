@@ -1,5 +1,6 @@
 package org.australis.protocol.feed;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  * @param fragment the name of the missing fragment, or empty
  * @param since the event time from which the input is missing
  */
+@JsonIgnoreProperties("returned") // The alert state files of earlier releases have this field.
 public record MissingInput(Cause cause, String table, String region, List<String> sites, String fragment, long since) {
     /** The ordinals are part of the wire format. */
     public enum Cause {
