@@ -219,7 +219,9 @@ class OperatorScalingTest {
         PipelineFactory factory = compileTemplate(template, rowCount);
         Pipeline pipeline = factory.create();
         List<Batch> batches = generateBatches(rowCount, rowCount / 10);
-        for (Batch batch : batches.subList(0, batches.size() * 95 / 100)) {
+        List<Batch> input = batches.subList(0, batches.size() * 95 / 100);
+        long nextBoundary = input.getLast().times()[BATCH_ROW_COUNT - 1] + 2;
+        for (Batch batch : input) {
             pipeline.accept(0, batch);
             pipeline.advance(batch.times()[BATCH_ROW_COUNT - 1] + 1);
         }
@@ -231,7 +233,7 @@ class OperatorScalingTest {
                     name,
                     Math.ceilDiv(pipeline.estimateStateBytes(), 1024),
                     Math.ceilDiv(checkpoint.length, 1024),
-                    measureMedianMicros(pipeline::fork),
+                    measureMedianMicros(() -> pipeline.fork().advance(nextBoundary)),
                     measureMedianMicros(() -> encodeCheckpoint(pipeline)),
                     measureMedianMicros(() -> factory.restore(new WireReader(checkpoint))));
         }

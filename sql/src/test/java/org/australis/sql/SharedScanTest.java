@@ -97,7 +97,8 @@ class SharedScanTest {
                         + "k HAVING MAX(x) > {5|8|9.5}",
                 "SELECT window_end, k, site, beam, COUNT(x), MIN(tag), SUM(x)" + HOP + FILTER + GROUP_BY
                         + "k, site, beam HAVING MIN(x) < {-1.8|0}",
-                "SELECT window_end, site, COUNT(DISTINCT k), VAR_POP(x), MIN(ts)" + TUMBLE + FILTER + GROUP_BY + "site",
+                "SELECT window_end, site, COUNT(DISTINCT k), STDDEV_POP(x), MIN(ts)" + TUMBLE + FILTER + GROUP_BY
+                        + "site",
                 "SELECT window_end, k, site, COUNT(DISTINCT beam), SUM(x)" + TUMBLE + FILTER + GROUP_BY
                         + "k, site HAVING COUNT(DISTINCT beam) >= {1|3} AND {MAX(x) > {5|8.5|9.5}|-1 >= MIN(x)|MAX(beam) > 3 OR MIN(x) < -1.9}",
                 "SELECT window_end, k, site, x, COUNT(*)" + TUMBLE + FILTER + GROUP_BY

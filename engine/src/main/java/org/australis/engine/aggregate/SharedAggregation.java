@@ -57,6 +57,9 @@ public final class SharedAggregation {
         private @Nullable CompiledCondition filter;
 
         private WeakValue<Reduction> reduction = new WeakValue<>();
+
+        /** Whether an attempt has found too few rows per group, which no other filter would improve much. */
+        private boolean hasManyGroups;
     }
 
     private SharedAggregation(PlanNode.WindowAggregate node, TableView view, Aggregation aggregation) {
@@ -130,15 +133,19 @@ public final class SharedAggregation {
     }
 
     private @Nullable Reduction tryShareRows(Batch tableRows, CompiledCondition filter, Slot slot) {
+        if (slot.hasManyGroups) {
+            return null;
+        }
         WeakValue<Reduction> value = new WeakValue<>();
         Reduction reduction = value.getOrCompute(() -> reduceRows(tableRows, filter));
         int reducedRowCount = tableRows.rowCount() - reduction.otherRows().rowCount();
-        if (reducedRowCount < reduction.otherRows().rowCount()
-                || reducedRowCount
-                        < MIN_ROWS_PER_STATE
-                                * reduction.statesByPane().stream()
-                                        .mapToLong(Batch::rowCount)
-                                        .sum()) {
+        if (reducedRowCount < reduction.otherRows().rowCount()) {
+            return null;
+        }
+        long stateCount =
+                reduction.statesByPane().stream().mapToLong(Batch::rowCount).sum();
+        if (reducedRowCount < MIN_ROWS_PER_STATE * stateCount) {
+            slot.hasManyGroups = true;
             return null;
         }
         slot.filter = filter;
