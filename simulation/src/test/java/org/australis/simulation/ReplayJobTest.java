@@ -45,11 +45,12 @@ class ReplayJobTest {
         observeJobSteps(
                 (_, step) -> durationsByQuery.merge(step.program(), step.outputTo() - step.outputFrom(), Long::sum));
         simulation.getNetwork().heal();
-        simulation.verify();
+        world.runUntil(this::isCorrected, 20 * SECOND);
 
         assertThat(durationsByQuery)
                 .hasSameSizeAs(QUERIES)
                 .allSatisfy((query, duration) -> assertThat(duration).as(query).isBetween(50 * SECOND, 75 * SECOND));
+        simulation.verify();
     }
 
     @ParameterizedTest
@@ -66,11 +67,12 @@ class ReplayJobTest {
             worker.kill();
         }
 
-        assertThat(world.tryRunUntil(
-                        () -> simulation.getSubscribers().stream().allMatch(SubscriberHistory::isStableAndCurrent),
-                        20 * SECOND))
-                .isTrue();
+        assertThat(world.tryRunUntil(this::isCorrected, 20 * SECOND)).isTrue();
         simulation.verify();
+    }
+
+    private boolean isCorrected() {
+        return simulation.getSubscribers().stream().allMatch(SubscriberHistory::isStableAndCurrent);
     }
 
     private void observeJobSteps(BiConsumer<String, WorkMeter.Step> observer) {

@@ -193,7 +193,8 @@ public final class ReplayRole {
             case CURRENT -> peerFrontier > progress.frontier();
             // A peer that follows the commits is blocked between them, and one replica learns of the first commit
             // before the other.
-            case BLOCKED, REPLAYING ->
+            case BLOCKED -> isStandby() || (state == State.BLOCKED && isPreferred(peer.node()));
+            case REPLAYING ->
                 isStandby()
                         || (isPreferred(peer.node())
                                 ? Timestamps.add(peerFrontier, maxLead) >= progress.frontier()

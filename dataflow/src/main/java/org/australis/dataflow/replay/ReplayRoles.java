@@ -76,8 +76,7 @@ public final class ReplayRoles {
         updateRoles();
         Map<String, List<ReplayRole.Report>> reportsByNode = new TreeMap<>();
         for (Replica replica : replicas.values()) {
-            if (replica.role().getState() == ReplayRole.State.REPLAYING
-                    || replica.role().isStandby()) {
+            if (replica.role().getState() != ReplayRole.State.CURRENT) {
                 replica.nodeLister()
                         .get()
                         .forEach(node -> reportsByNode
