@@ -102,7 +102,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [review-of-checks](review-of-checks.md) | Review of changed tests and checks |
 | [revision](revision.md) | Late input during an outage |
 | [rollback](rollback.md) | Rollback: checkpoint/redo or undo/redo |
-| [runtime-remaining-steps](runtime-remaining-steps.md) | What remains of the runtime's replacement |
+| [runtime-deletion](runtime-deletion.md) | Deleting the old runtime: labels, status and polls |
 | [runtime-replacement](runtime-replacement.md) | Replacing the runtime in steps |
 | [scan-replicas](scan-replicas.md) | One execution of a scan, or two; no log of its output |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |

@@ -17,13 +17,12 @@ The docs of cc10a336 promised that undo of all rows. The client now undoes each 
 
 Ruled out: Python takes a version whose label has only `backlog` or `uncommitted` as complete, as `VersionMerger` does. `InputChannel` gives a span the cause `backlog` only if its input has no gap.
 
+Labels now have spans by stream, and only subscribers compare versions ([runtime-deletion](../runtime-deletion.md)).
+
 ## Open cases
 
 | Case | Cause |
 |---|---|
-| The absent spans are overstated | A site counts as absent if one of its streams is. A reader has at most 8 spans of a site. A stage whose inputs have different windows counts whole segments. |
-| A `PAUSE` never commits | Probably, the primary's uncommitted empty spans count as complete input, while another member has the source's rows. Seed 7501952 showed it at bac05b94; it was not traced. |
-| A stage omits reachable input | It follows one of two incomparable versions, by their weight. |
 | Another HTTP program reconnects, or Python does with rows beyond a replacement that is not yet stable | The next node does not know what was delivered, and an event does not name the version that produced it. |
 
 ## Reconnections over HTTP
@@ -79,4 +78,3 @@ now dropped (`LabelSizeTest`).
 **Failed attempt.** A prototype kept an incomplete version unless its own replica revised it, or the new one had all of its rows. In 31 seeds
 it kept a further version 4,061 times, and it missed a replica whose own input shrinks.
 
-Test, expected to fail: `VersionMergerTest.versionWithFewerStreamsOfTheSameSiteRemovesNoRow`, for a partly absent site only. A mask of the site's absent streams in each span would fix that case. It was not attempted.

@@ -1,6 +1,6 @@
 # N202: A stage withholds its tentative rows after a gap in its producer's output
 
-Status: open
+Status: fixed
 
 - **Found** in the recorded costs of the fix of K10, and on real processes as part of [N230](N230-slower-storm-correction.md).
 - **Symptom.** If no reachable replica of a producer had a continuous history, a later stage emitted no tentative rows for its whole lookback,
@@ -15,3 +15,5 @@ Status: open
   It is immediate only if no replica of a producing stage is reachable, since no revision can come then.
 - **Tests.** In `MixedLineageTest`, `longFrameMeetsItsBoundWhenOneProducerPartitionBecomesUnreachable` passes, and
   `longFrameKeepsItsEarlierInputWhenOneProducerPartitionBecomesUnreachable` is expected to fail.
+
+**Resolution.** Lineages and resets are deleted, and no stage withholds rows. Tests: `MixedLineageTest`, `InvariantTest.stagedQueryNamesExactlyWhatItLacks`. A lane that a stage must request still starts from empty state, and its label says so.

@@ -1,6 +1,6 @@
 # N445: Tentative output can omit rows of a site that it does not name as absent
 
-Status: open
+Status: fixed
 
 - **Found by** the soak, in 11 of 2,000 seeds. Ten had an added site, which is [N630](N630-unnamed-added-site.md). Seed 7501952 remains.
 - **Symptom.** A version omits the rows of a site that it names only as `uncommitted`. In 7501952 it also replaces a version that had those rows,
@@ -14,3 +14,5 @@ Status: open
 
 The last history tester, a model, saw in two random runs that a tentative version omitted a new site for up to 0.6 s and named only other sites (N723). It has no script or test.
 `MissingInputs.merge` may absorb the entry without sites, which stands for unknown streams, into one of the same region.
+
+**Resolution.** The runtime that it occurred in is deleted. A head counts an abandoned span only when it has committed. Test: `ResumedSiteLabelTest`.

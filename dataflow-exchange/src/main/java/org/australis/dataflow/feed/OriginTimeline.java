@@ -16,9 +16,6 @@ public final class OriginTimeline {
     /** A segment reports its oldest origin, so a recent one spans boundaries whose origins differ by this much at most. */
     private static final long ORIGIN_RESOLUTION_NANOS = 100 * Timestamps.MILLISECOND;
 
-    /** A deadline is more than a third of the bound, unless the bound is so long that the deadline is ample. */
-    private static final int RECENT_DEADLINE_COUNT = 3;
-
     private static final long HISTORY_NANOS = 4 * Timestamps.SECOND;
 
     private final long deadlineNanos;
@@ -69,11 +66,6 @@ public final class OriginTimeline {
 
     public long getDeadlineNanos() {
         return deadlineNanos;
-    }
-
-    /** Returns the age beyond which input has missed the bound for certain. */
-    public long getRecentNanos() {
-        return RECENT_DEADLINE_COUNT * deadlineNanos;
     }
 
     /** Returns the largest boundary whose deadline has passed. */

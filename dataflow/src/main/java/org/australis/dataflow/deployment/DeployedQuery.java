@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
@@ -256,18 +255,6 @@ public final class DeployedQuery {
         return IntStream.range(0, entry.scans().size())
                 .allMatch(scan -> knownStreams.scans().get(scan).membershipVersion()
                         == getTable(scan).membershipVersion());
-    }
-
-    /** Returns whether a scan reads a stream, for a consumer that knows the table at {@code membershipVersion}. */
-    public boolean readsStream(int scan, TableEntry.Stream stream, long membershipVersion) {
-        return stream.membershipVersion()
-                        <= Math.min(membershipVersion, entry.scans().get(scan).lastMembershipVersion())
-                && matchesStream(scan, stream);
-    }
-
-    /** See {@link QueryStreams#createNameFilter}. */
-    public Predicate<String> createStreamNameFilter(int scan) {
-        return QueryStreams.createNameFilter(catalog.getSnapshot(), entry, scan);
     }
 
     public boolean matchesStream(int scan, TableEntry.Stream stream) {

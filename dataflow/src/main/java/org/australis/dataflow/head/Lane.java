@@ -107,9 +107,10 @@ final class Lane {
      */
     long findPlanLimit(long minDuration) {
         if (state == State.FETCHING) {
-            return cursor + 1;
+            // No span ends between BEGINNING and the first row time, since clients could not read that boundary.
+            return Math.max(cursor + 1, Timestamps.MIN_ROW_TIME);
         }
-        return cursor == Timestamps.BEGINNING
+        return cursor <= Timestamps.MIN_ROW_TIME
                 ? Timestamps.END
                 : Timestamps.add(cursor, Math.max(minDuration, (long) (2 * lastStepDuration)));
     }

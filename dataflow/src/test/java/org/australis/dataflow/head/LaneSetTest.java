@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.head.LaneModel.Arrival;
 import org.australis.dataflow.head.LaneModel.Result;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,14 @@ class LaneSetTest {
     private static final List<Arrival> SILENT = createInterruptedInput(List.of(new Outage(50, NEVER)));
 
     private record Outage(int start, int end) {}
+
+    @Test
+    void firstStepOfAFetchingLaneEndsAtAValidRowTime() {
+        Lane lane = new Lane(0, Timestamps.BEGINNING, Timestamps.BEGINNING);
+        lane.setState(Lane.State.FETCHING);
+
+        assertThat(lane.findPlanLimit(LaneSet.HORIZON)).isGreaterThanOrEqualTo(Timestamps.MIN_ROW_TIME);
+    }
 
     @Test
     void inputWithinItsDeadlineNeedsNoTentativeLane() {

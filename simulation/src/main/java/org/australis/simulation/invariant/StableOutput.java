@@ -3,6 +3,7 @@ package org.australis.simulation.invariant;
 import java.util.List;
 import java.util.Optional;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.time.Timestamps;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.invariant.Violation.Severity;
@@ -32,7 +33,7 @@ final class StableOutput implements Invariant {
         int nextRow = 0;
         for (SubscriberHistory.Receipt receipt : subscriber.getReceipts()) {
             if (receipt.event() instanceof QueryEvent.Stable stable) {
-                if (stable.from() != frontier || stable.to() <= frontier) {
+                if (stable.from() != frontier || stable.to() <= frontier || stable.to() < Timestamps.MIN_ROW_TIME) {
                     return Optional.of(receipt + " does not continue from " + Row.formatTime(frontier));
                 }
                 frontier = stable.to();
