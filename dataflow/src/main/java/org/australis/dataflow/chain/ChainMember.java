@@ -68,7 +68,7 @@ public final class ChainMember {
         if (!isCurrent()
                 || !followers.isEmpty()
                 || replica.getTimeliness() != Timeliness.CURRENT
-                || replica.isStalled()
+                
                 || replica.hasScanInput() != hadScanInput) {
             invalidateOffers();
         }
@@ -211,7 +211,7 @@ public final class ChainMember {
         List<LaneTree> viableTrees = listTrees(TreeFollower::isViable);
 
         stageOffer = new LaneMessage.Offer(
-                findTimeliness(stableFrontier),
+                findTimeliness(routes, stableFrontier),
                 routes,
                 listTrees(follower -> !follower.hasEnded()),
                 viableTrees.stream().map(LaneTree::id).toList());
@@ -223,12 +223,12 @@ public final class ChainMember {
         }
     }
 
-    private Timeliness findTimeliness(long stableFrontier) {
+    private Timeliness findTimeliness(List<Route> routes, long stableFrontier) {
         if (replica.hasAllInput()) {
             return Timeliness.CURRENT;
         }
         Timeliness timeliness =
-                replica.isStalled() ? Timeliness.BLOCKED : inputs.combineTimeliness(replica.getTimeliness());
+                routes.isEmpty() && replica.isStalled() ? Timeliness.BLOCKED : inputs.combineTimeliness(replica.getTimeliness());
         return timeliness == Timeliness.CURRENT && result != null && result.isOverdue(stableFrontier)
                 ? Timeliness.DELAYED
                 : timeliness;

@@ -9,6 +9,9 @@ final class DemandRule {
     private final ChainContext context;
     private long blockedSinceNanos = Long.MAX_VALUE;
 
+/** Since when all routes have omissions. */
+private long omissionSinceNanos = Long.MAX_VALUE;
+
     /** Whether it has lacked a viable tree since it was last current. */
     private boolean hasLackedTree;
 
@@ -34,19 +37,19 @@ final class DemandRule {
         long now = context.getNowNanos();
         blockedSinceNanos =
                 offer.timeliness() == Timeliness.BLOCKED ? Math.min(blockedSinceNanos, now) : Long.MAX_VALUE;
-        if (offer.timeliness() == Timeliness.CURRENT || !context.isLastStage()) {
+        List<Route> routes = offer.routes();
+omissionSinceNanos = !routes.isEmpty() && routes.stream().noneMatch(route -> route.omittedFragments().isEmpty()) ? Math.min(omissionSinceNanos, now) : Long.MAX_VALUE;
+if (offer.timeliness() == Timeliness.CURRENT || !context.isLastStage()) {
             hasLackedTree = false;
             return new LaneMessage.Demand(List.of(), List.of(), hasDividedProducers, Timestamps.BEGINNING);
         }
 
-        List<Route> routes = offer.routes();
+        
         List<LaneTree> advancingTrees =
                 viableTrees.stream().filter(tree -> tree.hasActiveHead(routes)).toList();
         List<Route> requests = routes.stream()
                 .filter(route -> now - context.getSlackNanos() > blockedSinceNanos
-                        && route.isMinimalAmong(routes)
-                        && advancingTrees.stream()
-                                .noneMatch(tree -> tree.route().coversRoute(route)))
+                        && (route.omittedFragments().isEmpty() || now - context.getSlackNanos() > omissionSinceNanos) && route.isMinimalAmong(routes) && advancingTrees.stream().noneMatch(tree -> tree.route().coversRoute(route)))
                 .sorted(Comparator.comparing(Route::headFragment).thenComparing(Route::headNode))
                 .limit(1)
                 .toList();
