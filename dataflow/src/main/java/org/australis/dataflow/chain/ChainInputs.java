@@ -1,5 +1,8 @@
 package org.australis.dataflow.chain;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,12 +13,23 @@ import java.util.stream.Stream;
 
 /** A replica's sessions to all replicas of its producers and adjacent heads. It combines their offers. */
 final class ChainInputs {
-    private final ChainContext context;
+    /**
+ * The combined offers.
+ *
+ * @param timeliness the worst among the best replicas of each producer
+ * @param routes the one with the fewest omissions from each head that reaches this replica
+ * @param viableTreeIds the trees whose events arrive from all of their senders
+ * @param hasDividedProducers whether there are several producers, whose usable replicas may belong to different chains
+ */
+record Summary(Timeliness timeliness, List<Route> routes, Set<Long> offeredTreeIds, Set<Long> viableTreeIds, boolean hasDividedProducers) {}
+
+private final ChainContext context;
     private final LaneReceiver.Listener listener;
     private final List<PlanFragment> producers;
     private final List<PlanFragment> adjacentHeads;
     private final Map<PlanFragment, List<LaneReceiver>> receiversByFragment = new TreeMap<>();
     private List<LaneReceiver> receivers = List.of();
+private @Nullable Summary summary;
 
     ChainInputs(ChainContext context, LaneReceiver.Listener listener) {
         this.context = context;
@@ -32,8 +46,7 @@ final class ChainInputs {
     void updateReplicas() {
         producers.forEach(producer -> updateReplicas(producer, false));
         adjacentHeads.forEach(head -> updateReplicas(head, true));
-        receivers = receiversByFragment.values().stream().flatMap(List::stream).toList();
-    }
+        receivers = receiversByFragment.values().stream().flatMap(List::stream).toList(); invalidateSummary(); }
 
     private void updateReplicas(PlanFragment fragment, boolean isHead) {
         List<String> addedNodes = new ArrayList<>(context.query().getReplicas(fragment.stage(), fragment.partition()));
@@ -51,35 +64,20 @@ final class ChainInputs {
         receivers.forEach(receiver -> receiver.sendMessage(message));
     }
 
-    /** Returns the worst of {@code own} and the timeliness of each producer's best replica. */
-    Timeliness combineTimeliness(Timeliness own) {
-        return producers.stream()
-                .map(producer -> streamOffers(producer)
-                        .map(LaneMessage.Offer::timeliness)
-                        .min(Comparator.naturalOrder())
-                        .orElse(Timeliness.BLOCKED))
-                .reduce(own, BinaryOperator.maxBy(Comparator.naturalOrder()));
-    }
+void invalidateSummary() { summary = null; }
 
-    /** Returns whether there are several producers, whose reachable replicas may belong to different chains. */
-    boolean hasDividedProducers() {
-        return producers.size() > 1
-                && producers.stream()
-                        .flatMap(this::streamOffers)
-                        .anyMatch(offer -> offer.routes().isEmpty());
-    }
-
-    /** Returns the route with the fewest omissions from each head that reaches this replica. */
-    List<Route> listRoutes() {
-        return Stream.concat(
-                        adjacentHeads.stream().flatMap(this::streamRoutes),
-                        producers.stream()
-                                .flatMap(this::streamRoutes)
-                                .map(Route::clearOmissions)
-                                .distinct()
-                                .map(this::joinRoutes))
-                .toList();
-    }
+Summary getSummary() {
+ if (summary == null) {
+  List<LaneTree> trees = receivers.stream().flatMap(receiver -> receiver.getOffer().trees().stream()).toList();
+  summary = new Summary(
+   producers.stream().map(this::findTimeliness).max(Comparator.naturalOrder()).orElse(Timeliness.CURRENT),
+   Stream.concat(adjacentHeads.stream().flatMap(this::streamRoutes), producers.stream().flatMap(this::streamRoutes).map(Route::clearOmissions).distinct().map(this::joinRoutes)).toList(),
+   trees.stream().map(LaneTree::id).collect(Collectors.toSet()),
+   trees.stream().filter(this::isViable).map(LaneTree::id).collect(Collectors.toSet()),
+   producers.size() > 1 && producers.stream().flatMap(this::streamOffers).anyMatch(offer -> offer.routes().isEmpty()));
+ }
+ return summary;
+}
 
     /** Returns the fragments from each of which this replica needs every event of {@code tree}. */
     List<PlanFragment> listSenders(LaneTree tree) {
@@ -91,13 +89,9 @@ final class ChainInputs {
                         .toList();
     }
 
-    boolean isOffered(LaneTree tree) {
-        return receivers.stream()
-                .anyMatch(receiver -> receiver.getOffer().trees().contains(tree));
-    }
+private Timeliness findTimeliness(PlanFragment producer) { return streamOffers(producer).map(LaneMessage.Offer::timeliness).min(Comparator.naturalOrder()).orElse(Timeliness.BLOCKED); }
 
-    /** Returns whether the events of {@code tree} arrive from all of its senders. */
-    boolean isViable(LaneTree tree) {
+private     boolean isViable(LaneTree tree) {
         return listSenders(tree).stream()
                 .allMatch(sender -> streamOffers(sender)
                         .anyMatch(offer -> offer.viableTreeIds().contains(tree.id())

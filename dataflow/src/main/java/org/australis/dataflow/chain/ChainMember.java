@@ -1,5 +1,7 @@
 package org.australis.dataflow.chain;
 
+import java.util.Collections;
+import org.slf4j.LoggerFactory;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +35,8 @@ public final class ChainMember {
     private LaneMessage.Offer headOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Offer stageOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Demand demand = LaneMessage.Demand.NONE;
-    private boolean hadScanInput;
+    private LocalReplica.Condition condition = new LocalReplica.Condition(Timeliness.BLOCKED, true, false, false);
+private long nextTimeoutCheckNanos;
 
     private boolean areOffersStale = true;
     private boolean isUpdateScheduled;
@@ -65,11 +68,7 @@ public final class ChainMember {
     /** Reacts to timeouts, and to changes of the replica. */
     public void poll() {
         inputs.getReceivers().forEach(LaneReceiver::checkReachability);
-        if (!isCurrent()
-                || !followers.isEmpty()
-                || replica.getTimeliness() != Timeliness.CURRENT
-                
-                || replica.hasScanInput() != hadScanInput) {
+        if (!condition.equals(replica.getCondition()) || head.isStartPending() || ((!isCurrent() || !followers.isEmpty()) && context.getNowNanos() >= nextTimeoutCheckNanos)) {
             invalidateOffers();
         }
     }
@@ -199,14 +198,15 @@ public final class ChainMember {
 
     private void updateOffers() {
         long stableFrontier = replica.getStableState().getOutputFrontier();
-        List<Route> routes = inputs.listRoutes();
-        hadScanInput = replica.hasScanInput();
-        headOffer = head.updateTrees(routes);
+        List<Route> routes = inputs.getSummary().routes();
+        condition = replica.getCondition();
+nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (result == null ? 1 : 4);
+        headOffer = head.updateTrees(routes, condition);
         // The stable lane must not pass the root of an own tree before that tree's offer has arrived here.
         addFollowers(headOffer.trees());
         removeFollowers(follower ->
                 follower.checkExpiry(stableFrontier) && !headOffer.trees().contains(follower.getTree()));
-        LaneMessage.Demand consumerDemand = stageSender.collectDemand();
+        LaneMessage.Demand consumerDemand = stageSender.getDemand();
         selectStandbys(routes, consumerDemand.needsAllTrees());
         List<LaneTree> viableTrees = listTrees(TreeFollower::isViable);
 
@@ -216,19 +216,19 @@ public final class ChainMember {
                 listTrees(follower -> !follower.hasEnded()),
                 viableTrees.stream().map(LaneTree::id).toList());
         LaneMessage.Demand newDemand = consumerDemand.addDemand(
-                demandRule.computeDemand(stageOffer, viableTrees, inputs.hasDividedProducers(), stableFrontier));
-        if (!newDemand.equals(demand)) {
+                demandRule.computeDemand(stageOffer, viableTrees, inputs.getSummary().hasDividedProducers(), stableFrontier));
+
             demand = newDemand;
             inputs.sendToAll(demand);
         }
     }
 
     private Timeliness findTimeliness(List<Route> routes, long stableFrontier) {
-        if (replica.hasAllInput()) {
+        if (condition.hasAllInput()) {
             return Timeliness.CURRENT;
         }
         Timeliness timeliness =
-                routes.isEmpty() && replica.isStalled() ? Timeliness.BLOCKED : inputs.combineTimeliness(replica.getTimeliness());
+                routes.isEmpty() && condition.isStalled() ? Timeliness.BLOCKED : Collections.max(List.of(inputs.getSummary().timeliness(), condition.timeliness()));
         return timeliness == Timeliness.CURRENT && result != null && result.isOverdue(stableFrontier)
                 ? Timeliness.DELAYED
                 : timeliness;
@@ -284,8 +284,7 @@ public final class ChainMember {
 
         @Override
         public void onOffer(List<LaneTree> trees) {
-            addFollowers(trees);
-            invalidateOffers();
+            addFollowers(trees); inputs.invalidateSummary(); invalidateOffers();
         }
 
         @Override

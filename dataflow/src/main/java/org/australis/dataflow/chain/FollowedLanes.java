@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import org.slf4j.LoggerFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -174,7 +175,8 @@ final class FollowedLanes {
         if (lane.lastOutput != null) {
             lane.lastOutput.setFinalState(lane.pipeline);
         }
-        if (!step.isWarmUp() && step.to() >= frontier) {
+
+if (!step.isWarmUp() && step.to() >= frontier) {
             frontier = step.to();
             newestLabel = lane.label;
         }

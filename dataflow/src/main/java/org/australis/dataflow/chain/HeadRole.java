@@ -35,8 +35,10 @@ final class HeadRole {
 
     private final List<OwnTree> trees = new ArrayList<>();
 
-    /** The tree that was started when the stable lane became late. It needs no demand while that lasts. */
+    /** The tree that was started when the stable lane became late. While that lasts, it is kept, and pauses only for other trees. */
     private @Nullable OwnTree mainTree;
+
+private boolean isStartPending;
 
     HeadRole(ChainContext context, LocalReplica replica, LaneSender sender) {
         this.context = context;
@@ -48,30 +50,30 @@ final class HeadRole {
     }
 
     /** Applies the demand, and returns this head's offer. {@code routes} are those that reach the replica. */
-    LaneMessage.Offer updateTrees(List<Route> routes) {
+    LaneMessage.Offer updateTrees(List<Route> routes, LocalReplica.Condition condition) { isStartPending = false;
         long now = context.getNowNanos();
         closeTrees(own -> own.driver.hasEnded());
         if (!context.fragment().equals(PlanFragment.FIRST)
-                || replica.getTimeliness() == Timeliness.CURRENT
-                || replica.hasAllInput()) {
+                || condition.timeliness() == Timeliness.CURRENT
+                || condition.hasAllInput()) {
             mainTree = null;
-        } else if (!trees.contains(mainTree) && replica.getTimeliness() == Timeliness.BLOCKED) {
+        } else if (!trees.contains(mainTree) && condition.timeliness() == Timeliness.BLOCKED) {
             mainTree = findOrStartTree(ownRoute, true);
         }
-        boolean isHead = replica.hasScanInput()
+        boolean isHead = condition.hasScanInput()
                 && routes.stream().noneMatch(route -> route.headFragment().compareTo(context.fragment()) < 0);
-        LaneMessage.Demand demand = sender.collectDemand();
+        LaneMessage.Demand demand = sender.getDemand();
         for (Route request : demand.requests()) {
             if (isHead && request.hasSameHead(ownRoute)) {
                 findOrStartTree(request, false);
             }
         }
         for (OwnTree own : trees) {
-            boolean isUsed = own.equals(mainTree) || demand.usedTreeIds().contains(own.tree.id());
+            boolean isUsed = demand.usedTreeIds().isEmpty() ? own.equals(mainTree) : demand.usedTreeIds().contains(own.tree.id());
             own.lastUseNanos = isUsed ? now : own.lastUseNanos;
-            own.driver.setDemand(isUsed || demand.requests().contains(own.tree.route()), demand.resultFrontier());
+            own.driver.setDemand(own.equals(mainTree) ? now - own.lastUseNanos <= demandTimeoutNanos : isUsed || demand.requests().contains(own.tree.route()), demand.resultFrontier());
         }
-        closeTrees(own -> now - own.lastUseNanos > demandTimeoutNanos);
+        closeTrees(own -> !own.equals(mainTree) && now - own.lastUseNanos > demandTimeoutNanos);
         return new LaneMessage.Offer(
                 Timeliness.BLOCKED,
                 isHead ? List.of(ownRoute) : List.of(),
@@ -79,7 +81,10 @@ final class HeadRole {
                 trees.stream().map(own -> own.tree.id()).toList());
     }
 
-    void resumeSteps() {
+    /** Returns whether the last {@link #updateTrees} could not start a tree, and should be repeated soon. */
+boolean isStartPending() { return isStartPending; }
+
+void resumeSteps() {
         trees.forEach(own -> own.driver.resumeSteps());
     }
 
@@ -99,7 +104,7 @@ final class HeadRole {
         long id = context.endpoint().environment().random().nextLong();
         LocalReplica.TreeDriver driver = replica.tryStartTree(hasStableRoot, sender.openLog(id));
         if (driver == null) {
-            sender.closeLog(id);
+            sender.closeLog(id); isStartPending = true;
             return null;
         }
         trees.add(new OwnTree(new LaneTree(id, route, hasStableRoot, driver.getRootTime()), driver, now));
@@ -107,8 +112,8 @@ final class HeadRole {
         return trees.getLast();
     }
 
-    private void closeTrees(Predicate<OwnTree> condition) {
-        for (OwnTree own : trees.stream().filter(condition).toList()) {
+    private void closeTrees(Predicate<OwnTree> filter) {
+        for (OwnTree own : trees.stream().filter(filter).toList()) {
             trees.remove(own);
             own.driver.close();
             sender.closeLog(own.tree.id());

@@ -35,8 +35,7 @@ final class LaneSender {
 
         void onMessage(LaneMessage message) {
             if (message instanceof LaneMessage.Demand newDemand) {
-                demand = newDemand;
-                demandListener.run();
+                demand = newDemand; updateDemand();
             } else if (message instanceof LaneMessage.Acknowledgement(long treeId, long nextSequence, boolean isActive)
                     && logs.containsKey(treeId)
                     && !isPeer()) {
@@ -51,8 +50,7 @@ final class LaneSender {
 
         void onClose() {
             subscribers.remove(this);
-            logs.values().forEach(log -> log.removeSubscriber(this));
-            demandListener.run();
+            logs.values().forEach(log -> log.removeSubscriber(this)); updateDemand();
         }
 
         /** Omits the rows that are neither for this consumer nor for a stage after it. */
@@ -81,20 +79,10 @@ final class LaneSender {
         }
 
         private void sendTrees(LaneMessage.Offer offer) {
-            LaneMessage.Offer ownOffer = offer.trees().isEmpty()
-                    ? offer
-                    : new LaneMessage.Offer(
-                            offer.timeliness(),
-                            offer.routes(),
-                            offer.trees().stream()
-                                    .filter(tree -> Objects.requireNonNull(logs.get(tree.id()))
-                                            .canContinue(this))
-                                    .toList(),
-                            offer.viableTreeIds());
+            List<LaneTree> trees = new ArrayList<>(offer.trees());
+LaneMessage.Offer ownOffer = trees.removeIf(tree -> !Objects.requireNonNull(logs.get(tree.id())).canContinue(this)) ? new LaneMessage.Offer(offer.timeliness(), offer.routes(), trees, offer.viableTreeIds()) : offer;
             if (!ownOffer.equals(sentOffer)) {
-                sentOffer = ownOffer;
-                codec.sendMessage(ownOffer);
-            }
+                codec.sendMessage(ownOffer); } sentOffer = ownOffer;
             for (LaneTree tree : ownOffer.trees()) {
                 Objects.requireNonNull(logs.get(tree.id())).sendEvents(tree.id(), this);
             }
@@ -105,6 +93,7 @@ final class LaneSender {
     private final Runnable demandListener;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Map<Long, EventLog> logs = new LinkedHashMap<>();
+private LaneMessage.Demand totalDemand = LaneMessage.Demand.NONE;
 
     LaneSender(ChainContext context, Runnable demandListener) {
         this.context = context;
@@ -136,10 +125,11 @@ final class LaneSender {
         }
     }
 
-    LaneMessage.Demand collectDemand() {
-        return subscribers.stream()
+    LaneMessage.Demand getDemand() { return totalDemand; }
+
+private void updateDemand() { totalDemand = subscribers.stream()
                 .map(subscriber -> subscriber.demand)
-                .reduce(LaneMessage.Demand.NONE, LaneMessage.Demand::addDemand);
+                .reduce(LaneMessage.Demand.NONE, LaneMessage.Demand::addDemand); demandListener.run();
     }
 
     /** Sends each subscriber {@code offer} if it is new, and the next events of its trees. */

@@ -22,20 +22,19 @@ public interface LocalReplica {
         void close();
     }
 
-    /** Returns the state of the stable lane, as far as its own input shows. */
-    Timeliness getTimeliness();
+/**
+ * The state of a replica, as far as its own input shows.
+ *
+ * @param isStalled see {@code StageOutput.isStalled}
+ * @param hasScanInput whether some source's input reaches the scans that it would run as a head
+ * @param hasAllInput whether the stable lane has all input that it will ever read
+ */
+record Condition(Timeliness timeliness, boolean isStalled, boolean hasScanInput, boolean hasAllInput) {}
 
-    /** Returns whether the stable lane has all input that it will ever read. */
-    boolean hasAllInput();
+Condition getCondition();
 
-    /** See {@code StageOutput.isStalled}. */
-    boolean isStalled();
-
-    /** See {@link ChainMember#isCurrent}. */
-    boolean isCurrent();
-
-    /** Returns whether some source's input reaches the scans that this replica would run as a head. */
-    boolean hasScanInput();
+/** See {@link ChainMember#isCurrent}. */
+boolean isCurrent();
 
     /** See {@code StageRun.getStableState}. */
     StableState getStableState();

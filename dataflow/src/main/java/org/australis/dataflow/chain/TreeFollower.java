@@ -1,5 +1,7 @@
 package org.australis.dataflow.chain;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +74,7 @@ final class TreeFollower {
         return !hasEnded()
                 && !isStandby
                 && (state != State.AWAITING_ROOT || context.getNowNanos() - creationNanos < context.getSlackNanos())
-                && inputs.isViable(tree);
+                && inputs.getSummary().viableTreeIds().contains(tree.id());
     }
 
     /** A standby gets and applies no event. It can continue while the senders' logs have its next one. */
@@ -85,7 +87,7 @@ final class TreeFollower {
 
     /** Returns whether no producer offers the tree, and it either has no use or can no longer be continued. */
     boolean checkExpiry(long stableFrontier) {
-        if (inputs.isOffered(tree)) {
+        if (inputs.getSummary().offeredTreeIds().contains(tree.id())) {
             lastOfferNanos = context.getNowNanos();
             return false;
         }
@@ -111,19 +113,12 @@ final class TreeFollower {
 
     /** Returns whether all senders have delivered the next event, and nothing postpones it. */
     boolean hasNextEvent() {
-        return state == State.IDLE
-                && !isStandby
-                && inboxesBySender.values().stream().noneMatch(ArrayDeque::isEmpty)
-                && log.isWritable();
+        return state == State.IDLE && !isStandby && findNextEvent() != null && log.isWritable();
     }
 
     /** Returns whether a step whose input was sent before {@code originNanos} waits only for processing time. */
     boolean hasQueuedStepBefore(long originNanos) {
-        return (state == State.RUNNING || hasNextEvent())
-                && inboxesBySender.values().stream()
-                        .allMatch(inbox -> !inbox.isEmpty()
-                                && inbox.element().event() instanceof LaneEvent.Step step
-                                && step.originNanos() < originNanos);
+        return findNextEvent() instanceof LaneEvent.Step step && step.originNanos() < originNanos && (state == State.RUNNING || hasNextEvent());
     }
 
     /** Applies the next event if it can, and returns whether it did. */
@@ -134,7 +129,7 @@ final class TreeFollower {
         if (state != State.AWAITING_ROOT && !hasNextEvent()) {
             return false;
         }
-        LaneEvent event = inboxesBySender.values().iterator().next().element().event();
+        LaneEvent event = Objects.requireNonNull(findNextEvent());
         if (event instanceof LaneEvent.Fork fork
                 && fork.parent() == LaneEvent.STABLE_ROOT
                 && lanes.findPendingRootTime() != Timestamps.END) {
@@ -176,7 +171,10 @@ final class TreeFollower {
         inboxesBySender.clear();
     }
 
-    /** Removes the next event of each sender, and returns their rows. All senders forward the same scan output. */
+    /** Returns null unless all senders have delivered it. */
+private @Nullable LaneEvent findNextEvent() { LaneEvent event = null; for (ArrayDeque<LaneMessage.Event> inbox : inboxesBySender.values()) { if (inbox.isEmpty()) { return null; } event = inbox.element().event(); } return event; }
+
+/** Removes the next event of each sender, and returns their rows. All senders forward the same scan output. */
     private List<LaneEvent.Rows> removeEvents() {
         List<LaneEvent.Rows> allRows = new ArrayList<>();
         boolean isFirstSender = true;

@@ -231,7 +231,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     @Override
-    public Timeliness getTimeliness() {
+    public Condition getCondition() { return new Condition(getTimeliness(), output.isStalled(), hasScanInput, hasAllInput()); }
+
+private Timeliness getTimeliness() {
         if (!lanes.isStableLaneLate()) {
             return super.isBehind() ? Timeliness.DELAYED : Timeliness.CURRENT;
         }
@@ -244,25 +246,18 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
                 : Timeliness.DELAYED;
     }
 
-    @Override
-    public boolean hasAllInput() {
+    private boolean hasAllInput() {
         return union.getStableFrontier() >= query.findOutputEnd();
     }
 
-    @Override
-    public boolean isStalled() {
-        return output.isStalled();
-    }
+    
 
     @Override
     public boolean isCurrent() {
         return member.isCurrent();
     }
 
-    @Override
-    public boolean hasScanInput() {
-        return hasScanInput;
-    }
+    
 
     @Override
     public void resumeStableLane() {
