@@ -2,6 +2,7 @@ package org.australis.dataflow.chain;
 
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
+import org.australis.dataflow.step.LoopBudget;
 import org.australis.dataflow.step.StepResources;
 import org.australis.transport.Endpoint;
 
@@ -9,6 +10,7 @@ import org.australis.transport.Endpoint;
 record ChainContext(
         Endpoint endpoint,
         StepResources resources,
+        LoopBudget loopBudget,
         EventLog.Memory logMemory,
         DeployedQuery query,
         PlanGraph graph,
@@ -27,6 +29,18 @@ record ChainContext(
     /** Returns the longest outage after which a consumer can continue a tree. */
     long getRetentionNanos() {
         return 5 * endpoint.timeouts().sessionTimeoutNanos();
+    }
+
+    /** Returns the index of the head of {@code route} among the replicas of its fragment. */
+    int findChain(Route route) {
+        return query.getReplicas(
+                        route.headFragment().stage(), route.headFragment().partition())
+                .indexOf(route.headNode());
+    }
+
+    boolean isOwnChain(Route route) {
+        return findChain(route)
+                == query.getReplicas(fragment.stage(), fragment.partition()).indexOf(endpoint.name());
     }
 
     boolean isLastStage() {

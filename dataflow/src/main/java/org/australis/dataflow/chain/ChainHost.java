@@ -6,6 +6,7 @@ import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.LoopBudget;
 import org.australis.dataflow.step.StepResources;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Service;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 public final class ChainHost {
     private final Endpoint endpoint;
     private final StepResources resources;
+    private final LoopBudget loopBudget;
     private final EventLog.Memory logMemory;
     private final Map<FragmentId, ChainMember> members = new HashMap<>();
 
-    public ChainHost(Endpoint endpoint, StepResources resources) {
+    public ChainHost(Endpoint endpoint, StepResources resources, LoopBudget loopBudget) {
+        this.loopBudget = loopBudget;
         this.endpoint = endpoint;
         this.resources = resources;
         logMemory = new EventLog.Memory(endpoint.capacities().heapBytes());
@@ -37,8 +40,8 @@ public final class ChainHost {
         FragmentId id = new FragmentId(query.getEntry().id(), fragment.stage(), fragment.partition());
         PlanGraph graph = new PlanGraph(query.getEntry().plan());
         ChainMember member = new ChainMember(
-                updateRequester ->
-                        new ChainContext(endpoint, resources, logMemory, query, graph, fragment, updateRequester),
+                updateRequester -> new ChainContext(
+                        endpoint, resources, loopBudget, logMemory, query, graph, fragment, updateRequester),
                 program,
                 replica,
                 () -> members.remove(id));

@@ -1,35 +1,39 @@
 package org.australis.dataflow.chain;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's sessions to all replicas of its producers and adjacent heads. It combines their offers. */
 final class ChainInputs {
     /**
- * The combined offers.
- *
- * @param timeliness the worst among the best replicas of each producer
- * @param routes the one with the fewest omissions from each head that reaches this replica
- * @param viableTreeIds the trees whose events arrive from all of their senders
- * @param hasDividedProducers whether there are several producers, whose usable replicas may belong to different chains
- */
-record Summary(Timeliness timeliness, List<Route> routes, Set<Long> offeredTreeIds, Set<Long> viableTreeIds, boolean hasDividedProducers) {}
+     * The combined offers.
+     *
+     * @param timeliness the worst among the best replicas of each producer
+     * @param routes the one with the fewest omissions from each head that reaches this replica
+     * @param viableTreeIds the trees whose events arrive from all of their senders
+     * @param hasDividedProducers whether there are several producers, whose usable replicas may belong to different chains
+     */
+    record Summary(
+            Timeliness timeliness,
+            List<Route> routes,
+            Set<Long> offeredTreeIds,
+            Set<Long> viableTreeIds,
+            boolean hasDividedProducers) {}
 
-private final ChainContext context;
+    private final ChainContext context;
     private final LaneReceiver.Listener listener;
     private final List<PlanFragment> producers;
     private final List<PlanFragment> adjacentHeads;
     private final Map<PlanFragment, List<LaneReceiver>> receiversByFragment = new TreeMap<>();
     private List<LaneReceiver> receivers = List.of();
-private @Nullable Summary summary;
+    private @Nullable Summary summary;
 
     ChainInputs(ChainContext context, LaneReceiver.Listener listener) {
         this.context = context;
@@ -46,7 +50,9 @@ private @Nullable Summary summary;
     void updateReplicas() {
         producers.forEach(producer -> updateReplicas(producer, false));
         adjacentHeads.forEach(head -> updateReplicas(head, true));
-        receivers = receiversByFragment.values().stream().flatMap(List::stream).toList(); invalidateSummary(); }
+        receivers = receiversByFragment.values().stream().flatMap(List::stream).toList();
+        invalidateSummary();
+    }
 
     private void updateReplicas(PlanFragment fragment, boolean isHead) {
         List<String> addedNodes = new ArrayList<>(context.query().getReplicas(fragment.stage(), fragment.partition()));
@@ -64,20 +70,37 @@ private @Nullable Summary summary;
         receivers.forEach(receiver -> receiver.sendMessage(message));
     }
 
-void invalidateSummary() { summary = null; }
+    void invalidateSummary() {
+        summary = null;
+    }
 
-Summary getSummary() {
- if (summary == null) {
-  List<LaneTree> trees = receivers.stream().flatMap(receiver -> receiver.getOffer().trees().stream()).toList();
-  summary = new Summary(
-   producers.stream().map(this::findTimeliness).max(Comparator.naturalOrder()).orElse(Timeliness.CURRENT),
-   Stream.concat(adjacentHeads.stream().flatMap(this::streamRoutes), producers.stream().flatMap(this::streamRoutes).map(Route::clearOmissions).distinct().map(this::joinRoutes)).toList(),
-   trees.stream().map(LaneTree::id).collect(Collectors.toSet()),
-   trees.stream().filter(this::isViable).map(LaneTree::id).collect(Collectors.toSet()),
-   producers.size() > 1 && producers.stream().flatMap(this::streamOffers).anyMatch(offer -> offer.routes().isEmpty()));
- }
- return summary;
-}
+    Summary getSummary() {
+        if (summary == null) {
+            List<LaneTree> trees = receivers.stream()
+                    .flatMap(receiver -> receiver.getOffer().trees().stream())
+                    .toList();
+            summary = new Summary(
+                    producers.stream()
+                            .map(this::findTimeliness)
+                            .max(Comparator.naturalOrder())
+                            .orElse(Timeliness.CURRENT),
+                    Stream.concat(
+                                    adjacentHeads.stream().flatMap(this::streamRoutes),
+                                    producers.stream()
+                                            .flatMap(this::streamRoutes)
+                                            .map(Route::clearOmissions)
+                                            .distinct()
+                                            .map(this::joinRoutes))
+                            .toList(),
+                    trees.stream().map(LaneTree::id).collect(Collectors.toSet()),
+                    trees.stream().filter(this::isViable).map(LaneTree::id).collect(Collectors.toSet()),
+                    producers.size() > 1
+                            && producers.stream()
+                                    .flatMap(this::streamOffers)
+                                    .anyMatch(offer -> offer.routes().isEmpty()));
+        }
+        return summary;
+    }
 
     /** Returns the fragments from each of which this replica needs every event of {@code tree}. */
     List<PlanFragment> listSenders(LaneTree tree) {
@@ -89,9 +112,14 @@ Summary getSummary() {
                         .toList();
     }
 
-private Timeliness findTimeliness(PlanFragment producer) { return streamOffers(producer).map(LaneMessage.Offer::timeliness).min(Comparator.naturalOrder()).orElse(Timeliness.BLOCKED); }
+    private Timeliness findTimeliness(PlanFragment producer) {
+        return streamOffers(producer)
+                .map(LaneMessage.Offer::timeliness)
+                .min(Comparator.naturalOrder())
+                .orElse(Timeliness.BLOCKED);
+    }
 
-private     boolean isViable(LaneTree tree) {
+    private boolean isViable(LaneTree tree) {
         return listSenders(tree).stream()
                 .allMatch(sender -> streamOffers(sender)
                         .anyMatch(offer -> offer.viableTreeIds().contains(tree.id())

@@ -1,7 +1,6 @@
 package org.australis.dataflow.chain;
 
 import java.util.Collections;
-import org.slf4j.LoggerFactory;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +35,7 @@ public final class ChainMember {
     private LaneMessage.Offer stageOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Demand demand = LaneMessage.Demand.NONE;
     private LocalReplica.Condition condition = new LocalReplica.Condition(Timeliness.BLOCKED, true, false, false);
-private long nextTimeoutCheckNanos;
+    private long nextTimeoutCheckNanos;
 
     private boolean areOffersStale = true;
     private boolean isUpdateScheduled;
@@ -68,7 +67,9 @@ private long nextTimeoutCheckNanos;
     /** Reacts to timeouts, and to changes of the replica. */
     public void poll() {
         inputs.getReceivers().forEach(LaneReceiver::checkReachability);
-        if (!condition.equals(replica.getCondition()) || head.isStartPending() || ((!isCurrent() || !followers.isEmpty()) && context.getNowNanos() >= nextTimeoutCheckNanos)) {
+        if (!condition.equals(replica.getCondition())
+                || head.isStartPending()
+                || ((!isCurrent() || !followers.isEmpty()) && context.getNowNanos() >= nextTimeoutCheckNanos)) {
             invalidateOffers();
         }
     }
@@ -200,7 +201,7 @@ private long nextTimeoutCheckNanos;
         long stableFrontier = replica.getStableState().getOutputFrontier();
         List<Route> routes = inputs.getSummary().routes();
         condition = replica.getCondition();
-nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (result == null ? 1 : 4);
+        nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (result == null ? 1 : 4);
         headOffer = head.updateTrees(routes, condition);
         // The stable lane must not pass the root of an own tree before that tree's offer has arrived here.
         addFollowers(headOffer.trees());
@@ -215,9 +216,13 @@ nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (resul
                 routes,
                 listTrees(follower -> !follower.hasEnded()),
                 viableTrees.stream().map(LaneTree::id).toList());
-        LaneMessage.Demand newDemand = consumerDemand.addDemand(
-                demandRule.computeDemand(stageOffer, viableTrees, inputs.getSummary().hasDividedProducers(), stableFrontier));
+        LaneMessage.Demand newDemand =
+                result == null ? consumerDemand : demandRule.computeDemand(stageOffer, viableTrees, stableFrontier);
+        if (inputs.getSummary().hasDividedProducers()) {
+            newDemand = newDemand.addDemand(LaneMessage.Demand.ALL_TREES);
+        }
 
+        if (!newDemand.equals(demand)) {
             demand = newDemand;
             inputs.sendToAll(demand);
         }
@@ -227,8 +232,9 @@ nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (resul
         if (condition.hasAllInput()) {
             return Timeliness.CURRENT;
         }
-        Timeliness timeliness =
-                routes.isEmpty() && condition.isStalled() ? Timeliness.BLOCKED : Collections.max(List.of(inputs.getSummary().timeliness(), condition.timeliness()));
+        Timeliness timeliness = routes.isEmpty() && condition.isStalled()
+                ? Timeliness.BLOCKED
+                : Collections.max(List.of(inputs.getSummary().timeliness(), condition.timeliness()));
         return timeliness == Timeliness.CURRENT && result != null && result.isOverdue(stableFrontier)
                 ? Timeliness.DELAYED
                 : timeliness;
@@ -239,12 +245,13 @@ nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (resul
         boolean hasOwnTree = !needsAllTrees
                 && followers.values().stream()
                         .anyMatch(follower -> follower.getTree().hasStableRoot()
-                                && demandRule.isOwnChain(follower.getTree())
+                                && context.isOwnChain(follower.getTree().route())
                                 && follower.getTree().hasActiveHead(routes)
                                 && follower.isViable());
         for (TreeFollower follower : followers.values()) {
-            follower.setStandby(
-                    hasOwnTree && follower.getTree().hasStableRoot() && !demandRule.isOwnChain(follower.getTree()));
+            follower.setStandby(hasOwnTree
+                    && follower.getTree().hasStableRoot()
+                    && !context.isOwnChain(follower.getTree().route()));
         }
     }
 
@@ -252,6 +259,7 @@ nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (resul
         return followers.values().stream()
                 .filter(filter)
                 .map(TreeFollower::getTree)
+                .sorted(Comparator.comparingLong(LaneTree::id))
                 .toList();
     }
 
@@ -284,7 +292,9 @@ nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (resul
 
         @Override
         public void onOffer(List<LaneTree> trees) {
-            addFollowers(trees); inputs.invalidateSummary(); invalidateOffers();
+            addFollowers(trees);
+            inputs.invalidateSummary();
+            invalidateOffers();
         }
 
         @Override

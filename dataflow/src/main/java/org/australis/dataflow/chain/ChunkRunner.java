@@ -13,6 +13,7 @@ import org.australis.dataflow.step.FragmentProgram;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
+import org.australis.dataflow.step.WorkerSlots;
 import org.australis.engine.Pipeline;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +47,8 @@ final class ChunkRunner {
                             program.name(), false, WorkMeter.Purpose.TENTATIVE, pipeline.getCursor(), limit, rowCount));
         }
         runningPipeline = pipeline.getPipeline();
-        Supplier<Optional<Chunk>> computation = () -> computeChunk(pipeline, input, limit, label, false);
-        CompletableFuture<Optional<Chunk>> attempt =
-                context.endpoint().scheduler().canRunOnLoop(cost.estimateNanos(rowCount))
-                        ? CompletableFuture.supplyAsync(computation, Runnable::run)
-                        : resources.liveSlots().runInSlot(context.getNowNanos(), computation);
-        return attempt.thenCompose(chunk -> chunk.isPresent()
+        return startComputation(() -> computeChunk(pipeline, input, limit, label, false), cost.estimateNanos(rowCount))
+                .thenCompose(chunk -> chunk.isPresent()
                         ? CompletableFuture.completedFuture(chunk)
                         : resources
                                 .largeOutputSlots()
@@ -74,6 +71,20 @@ final class ChunkRunner {
             runningPipeline.cancel();
             runningPipeline = null;
         }
+    }
+
+    private CompletableFuture<Optional<Chunk>> startComputation(
+            Supplier<Optional<Chunk>> computation, long estimatedNanos) {
+        long startNanos = context.getNowNanos();
+        if (context.loopBudget().canRunStep(estimatedNanos)) {
+            CompletableFuture<Optional<Chunk>> result = CompletableFuture.supplyAsync(computation, Runnable::run);
+            context.loopBudget().recordStep(context.getNowNanos() - startNanos);
+            return result;
+        }
+        WorkerSlots slots = context.resources().liveSlots();
+        return slots.canQueueStep(estimatedNanos)
+                ? slots.queueStep(estimatedNanos, computation)
+                : slots.runInSlot(startNanos, computation);
     }
 
     private Optional<Chunk> computeChunk(

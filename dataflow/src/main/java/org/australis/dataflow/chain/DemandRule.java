@@ -2,77 +2,83 @@ package org.australis.dataflow.chain;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
 
-/** Decides which trees one replica runs, and what it demands from its producers. */
+/** Decides which trees a replica of the last stage uses, and when it requests another. */
 final class DemandRule {
-    private final ChainContext context;
-    private long blockedSinceNanos = Long.MAX_VALUE;
+    /** Measures for how long a condition has held. */
+    private final class Stopwatch {
+        private long startNanos = Long.MAX_VALUE;
 
-/** Since when all routes have omissions. */
-private long omissionSinceNanos = Long.MAX_VALUE;
+        boolean checkDuration(boolean holds, long minNanos) {
+            long now = context.getNowNanos();
+            startNanos = holds ? Math.min(startNanos, now) : Long.MAX_VALUE;
+            return now - minNanos > startNanos;
+        }
+    }
+
+    private final ChainContext context;
+    private final long periodNanos;
+    private final boolean hasLongLookback;
+    private final Stopwatch blockage = new Stopwatch();
+    private final Stopwatch omission = new Stopwatch();
+    private final Stopwatch missingHistory = new Stopwatch();
 
     /** Whether it has lacked a viable tree since it was last current. */
     private boolean hasLackedTree;
 
+    private long lastStableFrontier = Timestamps.BEGINNING;
     private long reportedFrontier = Timestamps.BEGINNING;
     private long nextReportNanos = Long.MIN_VALUE;
 
     DemandRule(ChainContext context) {
         this.context = context;
+        periodNanos = context.endpoint().timeouts().sessionTimeoutNanos();
+        hasLongLookback = IntStream.range(0, context.graph().plan().scans().size())
+                .anyMatch(scan -> context.graph().computeLookback(scan) > context.getRetentionNanos());
     }
 
-    /** Returns whether the head of {@code tree} and this replica have the same index among the replicas of their fragments. */
-    boolean isOwnChain(LaneTree tree) {
-        return findChain(tree.route().headFragment(), tree.route().headNode())
-                == findChain(context.fragment(), context.endpoint().name());
-    }
-
-    /**
-     * Returns the replica's own demand, given its {@code offer} with {@code viableTrees}. The last stage keeps the best of them, and
-     * requests one on a best route that none of them covers.
-     */
-    LaneMessage.Demand computeDemand(
-            LaneMessage.Offer offer, List<LaneTree> viableTrees, boolean hasDividedProducers, long stableFrontier) {
-        long now = context.getNowNanos();
-        blockedSinceNanos =
-                offer.timeliness() == Timeliness.BLOCKED ? Math.min(blockedSinceNanos, now) : Long.MAX_VALUE;
+    /** Keeps the best of {@code viableTrees}, and requests one on a best route of {@code offer} that none of them covers. */
+    LaneMessage.Demand computeDemand(LaneMessage.Offer offer, List<LaneTree> viableTrees, long stableFrontier) {
         List<Route> routes = offer.routes();
-omissionSinceNanos = !routes.isEmpty() && routes.stream().noneMatch(route -> route.omittedFragments().isEmpty()) ? Math.min(omissionSinceNanos, now) : Long.MAX_VALUE;
-if (offer.timeliness() == Timeliness.CURRENT || !context.isLastStage()) {
-            hasLackedTree = false;
-            return new LaneMessage.Demand(List.of(), List.of(), hasDividedProducers, Timestamps.BEGINNING);
-        }
-
-        
         List<LaneTree> advancingTrees =
                 viableTrees.stream().filter(tree -> tree.hasActiveHead(routes)).toList();
+        boolean isBlocked = blockage.checkDuration(offer.timeliness() == Timeliness.BLOCKED, context.getSlackNanos());
+        boolean allowsOmission = omission.checkDuration(
+                !routes.isEmpty() && routes.stream().noneMatch(Route::isComplete), context.getSlackNanos());
+        // All replicas choose the same head, and so share a tree.
         List<Route> requests = routes.stream()
-                .filter(route -> now - context.getSlackNanos() > blockedSinceNanos
-                        && (route.omittedFragments().isEmpty() || now - context.getSlackNanos() > omissionSinceNanos) && route.isMinimalAmong(routes) && advancingTrees.stream().noneMatch(tree -> tree.route().coversRoute(route)))
-                .sorted(Comparator.comparing(Route::headFragment).thenComparing(Route::headNode))
+                .filter(route -> isBlocked && (route.isComplete() || allowsOmission) && route.isMinimalAmong(routes))
+                .filter(route ->
+                        advancingTrees.stream().noneMatch(tree -> tree.route().coversRoute(route)))
+                .sorted(Comparator.comparing(Route::headFragment).thenComparingInt(context::findChain))
                 .limit(1)
                 .toList();
-        hasLackedTree |= !requests.isEmpty();
-
-        if (now >= nextReportNanos) {
-            nextReportNanos = now + context.endpoint().timeouts().sessionTimeoutNanos() / 3;
-            reportedFrontier = stableFrontier;
+        boolean isLate = offer.timeliness() != Timeliness.CURRENT;
+        hasLackedTree = isLate && (hasLackedTree || !requests.isEmpty());
+        boolean needsHistory = missingHistory.checkDuration(
+                hasLongLookback
+                        && isBlocked
+                        && stableFrontier == lastStableFrontier
+                        && routes.stream().anyMatch(Route::isComplete)
+                        && advancingTrees.stream().noneMatch(LaneTree::hasStableRoot),
+                periodNanos);
+        lastStableFrontier = stableFrontier;
+        if (isLate && context.getNowNanos() >= nextReportNanos) {
+            nextReportNanos = context.getNowNanos() + periodNanos / 3;
+            reportedFrontier = Timestamps.add(stableFrontier, 1);
         }
         return new LaneMessage.Demand(
                 viableTrees.stream()
                         .filter(tree -> tree.route().isMinimalAmong(routes)
                                 && advancingTrees.stream().noneMatch(other -> other.supersedesTree(tree)))
                         .map(LaneTree::id)
+                        .sorted()
                         .toList(),
                 requests,
-                hasDividedProducers || hasLackedTree,
-                reportedFrontier);
-    }
-
-    private int findChain(PlanFragment fragment, String node) {
-        return context.query()
-                .getReplicas(fragment.stage(), fragment.partition())
-                .indexOf(node);
+                hasLackedTree,
+                needsHistory,
+                isLate ? reportedFrontier : Timestamps.BEGINNING);
     }
 }

@@ -1,6 +1,5 @@
 package org.australis.dataflow.chain;
 
-import org.slf4j.LoggerFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Label;
+import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.stage.BufferedPipeline;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.step.EncodedBucket;
@@ -43,11 +43,15 @@ final class FollowedLanes {
     private final LocalReplica replica;
     private final @Nullable HeldOutput result;
     private final ChunkRunner runner;
+    private final OriginTimeline timeline;
     private final Map<Integer, Lane> lanes = new TreeMap<>();
     private final PriorityQueue<PendingOutput> pendingOutputs =
             new PriorityQueue<>(Comparator.comparingLong(PendingOutput::getFrom));
     private long frontier = Timestamps.BEGINNING;
     private Label newestLabel = Label.STABLE;
+
+    /** Whether the stable lane has passed output before the head confirmed it, and so waited for nothing. */
+    private boolean isConfirmationLate;
 
     /** The last stage passes its output to {@code result}. Any other has none. */
     FollowedLanes(
@@ -61,6 +65,8 @@ final class FollowedLanes {
         this.program = program;
         this.replica = replica;
         this.result = result;
+        timeline = new OriginTimeline(
+                context.query().getEntry().stages().getFirst().deadlineNanos() / 2);
         runner = new ChunkRunner(context, program, tree.route().headFragment().equals(context.fragment()));
     }
 
@@ -108,6 +114,7 @@ final class FollowedLanes {
                                         : getLane(fork.parent()).pipeline.createFork()));
             case LaneEvent.Discard discard -> lanes.remove(discard.lane());
             case LaneEvent.Confirm confirm -> {
+                isConfirmationLate &= confirm.to() <= replica.getStableState().getOutputFrontier();
                 while (!pendingOutputs.isEmpty() && pendingOutputs.element().getFrom() < confirm.to()) {
                     pendingOutputs.remove().resolveWith(confirm);
                     replica.resumeStableLane();
@@ -124,8 +131,7 @@ final class FollowedLanes {
     void close() {
         runner.cancelChunk();
         lanes.clear();
-        pendingOutputs.forEach(output -> output.resolveWith(null));
-        pendingOutputs.clear();
+        rejectPendingOutputs();
     }
 
     private CompletableFuture<LaneEvent> beginStep(Lane lane, LaneEvent.Step step) {
@@ -139,8 +145,8 @@ final class FollowedLanes {
                                             replica.getStableState().getOutputFrontier())))
                             .toList());
         }
-        // A stable lane that is current computes its output, because consumers would have to fetch a confirmed span.
-        boolean isConfirmable = !step.isWarmUp() && lane.label.isComplete() && !replica.isCurrent();
+
+        boolean isConfirmable = !step.isWarmUp() && lane.label.isComplete() && needsConfirmation(lane, step);
         if (lane.lastOutput != null) {
             lane.lastOutput.setFinalState(isConfirmable ? null : lane.pipeline.createFork());
             lane.lastOutput = null;
@@ -149,6 +155,26 @@ final class FollowedLanes {
         List<LaneEvent.Rows> output = new ArrayList<>();
         step.rows().forEach(rows -> (rows.consumer().equals(context.fragment()) ? input : output).add(rows));
         return continueStep(lane, step.withRows(output), input, isConfirmable);
+    }
+
+    /** A stable lane that is nearly current computes its output, because consumers would have to fetch a confirmed span. */
+    private boolean needsConfirmation(Lane lane, LaneEvent.Step step) {
+        long stableFrontier = replica.getStableState().getOutputFrontier();
+        if (!pendingOutputs.isEmpty() && pendingOutputs.element().getTo() <= stableFrontier) {
+            isConfirmationLate = true;
+            rejectPendingOutputs();
+        }
+        timeline.record(lane.pipeline.getCursor(), step.to(), step.originNanos());
+        timeline.advanceClock(context.getNowNanos());
+        return !isConfirmationLate
+                && !replica.isCurrent()
+                && lane.pipeline.getCursor() >= stableFrontier
+                && (step.originNanos() == OriginTimeline.NO_ORIGIN || timeline.getOverdueFrontier() > stableFrontier);
+    }
+
+    private void rejectPendingOutputs() {
+        pendingOutputs.forEach(output -> output.resolveWith(null));
+        pendingOutputs.clear();
     }
 
     /** Adds the output of the remaining chunks to the rows of {@code step}. */
@@ -176,7 +202,7 @@ final class FollowedLanes {
             lane.lastOutput.setFinalState(lane.pipeline);
         }
 
-if (!step.isWarmUp() && step.to() >= frontier) {
+        if (!step.isWarmUp() && step.to() >= frontier) {
             frontier = step.to();
             newestLabel = lane.label;
         }

@@ -35,10 +35,13 @@ final class HeadRole {
 
     private final List<OwnTree> trees = new ArrayList<>();
 
-    /** The tree that was started when the stable lane became late. While that lasts, it is kept, and pauses only for other trees. */
+    /** The tree that was started when the stable lane became late. It runs without demand while that lasts. */
     private @Nullable OwnTree mainTree;
 
-private boolean isStartPending;
+    /** Whether the main tree has ended because the last stage could not follow it. */
+    private boolean isMainTreeAbandoned;
+
+    private boolean isStartPending;
 
     HeadRole(ChainContext context, LocalReplica replica, LaneSender sender) {
         this.context = context;
@@ -50,28 +53,26 @@ private boolean isStartPending;
     }
 
     /** Applies the demand, and returns this head's offer. {@code routes} are those that reach the replica. */
-    LaneMessage.Offer updateTrees(List<Route> routes, LocalReplica.Condition condition) { isStartPending = false;
+    LaneMessage.Offer updateTrees(List<Route> routes, LocalReplica.Condition condition) {
+        isStartPending = false;
         long now = context.getNowNanos();
         closeTrees(own -> own.driver.hasEnded());
-        if (!context.fragment().equals(PlanFragment.FIRST)
-                || condition.timeliness() == Timeliness.CURRENT
-                || condition.hasAllInput()) {
-            mainTree = null;
-        } else if (!trees.contains(mainTree) && condition.timeliness() == Timeliness.BLOCKED) {
-            mainTree = findOrStartTree(ownRoute, true);
-        }
+        LaneMessage.Demand demand = sender.getDemand();
+        updateMainTree(condition, demand);
         boolean isHead = condition.hasScanInput()
                 && routes.stream().noneMatch(route -> route.headFragment().compareTo(context.fragment()) < 0);
-        LaneMessage.Demand demand = sender.getDemand();
+
         for (Route request : demand.requests()) {
             if (isHead && request.hasSameHead(ownRoute)) {
                 findOrStartTree(request, false);
             }
         }
         for (OwnTree own : trees) {
-            boolean isUsed = demand.usedTreeIds().isEmpty() ? own.equals(mainTree) : demand.usedTreeIds().contains(own.tree.id());
+            boolean isMain = own.equals(mainTree);
+            boolean isUsed = demand.usedTreeIds().contains(own.tree.id()) && (isMain || demand.isResultLate());
             own.lastUseNanos = isUsed ? now : own.lastUseNanos;
-            own.driver.setDemand(own.equals(mainTree) ? now - own.lastUseNanos <= demandTimeoutNanos : isUsed || demand.requests().contains(own.tree.route()), demand.resultFrontier());
+            own.driver.setDemand(
+                    isMain || isUsed || demand.requests().contains(own.tree.route()), demand.resultFrontier());
         }
         closeTrees(own -> !own.equals(mainTree) && now - own.lastUseNanos > demandTimeoutNanos);
         return new LaneMessage.Offer(
@@ -82,14 +83,33 @@ private boolean isStartPending;
     }
 
     /** Returns whether the last {@link #updateTrees} could not start a tree, and should be repeated soon. */
-boolean isStartPending() { return isStartPending; }
+    boolean isStartPending() {
+        return isStartPending;
+    }
 
-void resumeSteps() {
+    void resumeSteps() {
         trees.forEach(own -> own.driver.resumeSteps());
     }
 
     void close() {
         closeTrees(_ -> true);
+    }
+
+    private void updateMainTree(LocalReplica.Condition condition, LaneMessage.Demand demand) {
+        if (!context.fragment().equals(PlanFragment.FIRST)
+                || condition.timeliness() == Timeliness.CURRENT
+                || condition.hasAllInput()) {
+            mainTree = null;
+            isMainTreeAbandoned = false;
+        } else if (mainTree == null || !trees.contains(mainTree)) {
+            isMainTreeAbandoned &= !demand.needsHistory();
+            mainTree = condition.timeliness() == Timeliness.BLOCKED && !isMainTreeAbandoned
+                    ? findOrStartTree(ownRoute, true)
+                    : null;
+        } else if (context.getNowNanos() - mainTree.lastUseNanos > context.getRetentionNanos()) {
+            mainTree = null;
+            isMainTreeAbandoned = true;
+        }
     }
 
     private @Nullable OwnTree findOrStartTree(Route route, boolean hasStableRoot) {
@@ -104,7 +124,8 @@ void resumeSteps() {
         long id = context.endpoint().environment().random().nextLong();
         LocalReplica.TreeDriver driver = replica.tryStartTree(hasStableRoot, sender.openLog(id));
         if (driver == null) {
-            sender.closeLog(id); isStartPending = true;
+            sender.closeLog(id);
+            isStartPending = true;
             return null;
         }
         trees.add(new OwnTree(new LaneTree(id, route, hasStableRoot, driver.getRootTime()), driver, now));

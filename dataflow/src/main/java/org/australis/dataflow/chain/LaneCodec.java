@@ -55,6 +55,7 @@ final class LaneCodec {
                         reader.readList(WireReader::readLong),
                         reader.readList(Route::read),
                         reader.readBoolean(),
+                        reader.readBoolean(),
                         reader.readLong());
             case ACKNOWLEDGEMENT ->
                 new LaneMessage.Acknowledgement(reader.readLong(), reader.readVarLong(), reader.readBoolean());
@@ -84,6 +85,7 @@ final class LaneCodec {
                 writer.writeList(demand.usedTreeIds(), WireWriter::writeLong);
                 writer.writeList(demand.requests(), (_, route) -> route.write(writer));
                 writer.writeBoolean(demand.needsAllTrees());
+                writer.writeBoolean(demand.needsHistory());
                 writer.writeLong(demand.resultFrontier());
             }
             case LaneMessage.Acknowledgement acknowledgement -> {

@@ -15,11 +15,23 @@ sealed interface LaneMessage {
      *
      * @param requests the routes on which they need a new tree with an empty root
      * @param needsAllTrees whether the producers must also run the trees of the other chains
-     * @param resultFrontier a recent stable frontier of the last stage while that is not current, or else {@code BEGINNING}
+     * @param needsHistory whether they have only trees with an empty root, and no correction is under way
+     * @param resultFrontier just after a recent stable frontier of the last stage while that is late, or else {@code BEGINNING}
      */
-    record Demand(List<Long> usedTreeIds, List<Route> requests, boolean needsAllTrees, long resultFrontier)
+    record Demand(
+            List<Long> usedTreeIds,
+            List<Route> requests,
+            boolean needsAllTrees,
+            boolean needsHistory,
+            long resultFrontier)
             implements LaneMessage {
-        static final Demand NONE = new Demand(List.of(), List.of(), false, Timestamps.BEGINNING);
+        static final Demand NONE = new Demand(List.of(), List.of(), false, false, Timestamps.BEGINNING);
+
+        static final Demand ALL_TREES = new Demand(List.of(), List.of(), true, false, Timestamps.BEGINNING);
+
+        boolean isResultLate() {
+            return resultFrontier != Timestamps.BEGINNING;
+        }
 
         Demand addDemand(Demand other) {
             return new Demand(
@@ -30,6 +42,7 @@ sealed interface LaneMessage {
                             .distinct()
                             .toList(),
                     needsAllTrees || other.needsAllTrees,
+                    needsHistory || other.needsHistory,
                     Math.max(resultFrontier, other.resultFrontier));
         }
     }

@@ -35,7 +35,8 @@ final class LaneSender {
 
         void onMessage(LaneMessage message) {
             if (message instanceof LaneMessage.Demand newDemand) {
-                demand = newDemand; updateDemand();
+                demand = newDemand;
+                updateDemand();
             } else if (message instanceof LaneMessage.Acknowledgement(long treeId, long nextSequence, boolean isActive)
                     && logs.containsKey(treeId)
                     && !isPeer()) {
@@ -50,7 +51,8 @@ final class LaneSender {
 
         void onClose() {
             subscribers.remove(this);
-            logs.values().forEach(log -> log.removeSubscriber(this)); updateDemand();
+            logs.values().forEach(log -> log.removeSubscriber(this));
+            updateDemand();
         }
 
         /** Omits the rows that are neither for this consumer nor for a stage after it. */
@@ -80,9 +82,14 @@ final class LaneSender {
 
         private void sendTrees(LaneMessage.Offer offer) {
             List<LaneTree> trees = new ArrayList<>(offer.trees());
-LaneMessage.Offer ownOffer = trees.removeIf(tree -> !Objects.requireNonNull(logs.get(tree.id())).canContinue(this)) ? new LaneMessage.Offer(offer.timeliness(), offer.routes(), trees, offer.viableTreeIds()) : offer;
+            LaneMessage.Offer ownOffer = trees.removeIf(
+                            tree -> !Objects.requireNonNull(logs.get(tree.id())).canContinue(this))
+                    ? new LaneMessage.Offer(offer.timeliness(), offer.routes(), trees, offer.viableTreeIds())
+                    : offer;
             if (!ownOffer.equals(sentOffer)) {
-                codec.sendMessage(ownOffer); } sentOffer = ownOffer;
+                codec.sendMessage(ownOffer);
+            }
+            sentOffer = ownOffer;
             for (LaneTree tree : ownOffer.trees()) {
                 Objects.requireNonNull(logs.get(tree.id())).sendEvents(tree.id(), this);
             }
@@ -93,7 +100,7 @@ LaneMessage.Offer ownOffer = trees.removeIf(tree -> !Objects.requireNonNull(logs
     private final Runnable demandListener;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Map<Long, EventLog> logs = new LinkedHashMap<>();
-private LaneMessage.Demand totalDemand = LaneMessage.Demand.NONE;
+    private LaneMessage.Demand totalDemand = LaneMessage.Demand.NONE;
 
     LaneSender(ChainContext context, Runnable demandListener) {
         this.context = context;
@@ -125,11 +132,15 @@ private LaneMessage.Demand totalDemand = LaneMessage.Demand.NONE;
         }
     }
 
-    LaneMessage.Demand getDemand() { return totalDemand; }
+    LaneMessage.Demand getDemand() {
+        return totalDemand;
+    }
 
-private void updateDemand() { totalDemand = subscribers.stream()
+    private void updateDemand() {
+        totalDemand = subscribers.stream()
                 .map(subscriber -> subscriber.demand)
-                .reduce(LaneMessage.Demand.NONE, LaneMessage.Demand::addDemand); demandListener.run();
+                .reduce(LaneMessage.Demand.NONE, LaneMessage.Demand::addDemand);
+        demandListener.run();
     }
 
     /** Sends each subscriber {@code offer} if it is new, and the next events of its trees. */

@@ -22,19 +22,19 @@ public interface LocalReplica {
         void close();
     }
 
-/**
- * The state of a replica, as far as its own input shows.
- *
- * @param isStalled see {@code StageOutput.isStalled}
- * @param hasScanInput whether some source's input reaches the scans that it would run as a head
- * @param hasAllInput whether the stable lane has all input that it will ever read
- */
-record Condition(Timeliness timeliness, boolean isStalled, boolean hasScanInput, boolean hasAllInput) {}
+    /**
+     * The state of a replica, as far as its own input shows.
+     *
+     * @param isStalled see {@code StageOutput.isStalled}
+     * @param hasScanInput whether some source's input reaches the scans that it would run as a head
+     * @param hasAllInput whether the stable lane has all input that it will ever read
+     */
+    record Condition(Timeliness timeliness, boolean isStalled, boolean hasScanInput, boolean hasAllInput) {}
 
-Condition getCondition();
+    Condition getCondition();
 
-/** See {@link ChainMember#isCurrent}. */
-boolean isCurrent();
+    /** See {@link ChainMember#isCurrent}. */
+    boolean isCurrent();
 
     /** See {@code StageRun.getStableState}. */
     StableState getStableState();

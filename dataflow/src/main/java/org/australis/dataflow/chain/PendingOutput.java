@@ -42,6 +42,10 @@ public final class PendingOutput implements Provenance {
         return finalState == null ? null : finalState.getPipeline().fork();
     }
 
+    long getTo() {
+        return to;
+    }
+
     long getFrom() {
         return from;
     }

@@ -21,6 +21,10 @@ record Route(PlanFragment headFragment, String headNode, List<PlanFragment> omit
                         .toList());
     }
 
+    boolean isComplete() {
+        return omittedFragments.isEmpty();
+    }
+
     Route clearOmissions() {
         return new Route(headFragment, headNode, List.of());
     }

@@ -1,15 +1,15 @@
 package org.australis.dataflow.chain;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,7 +118,9 @@ final class TreeFollower {
 
     /** Returns whether a step whose input was sent before {@code originNanos} waits only for processing time. */
     boolean hasQueuedStepBefore(long originNanos) {
-        return findNextEvent() instanceof LaneEvent.Step step && step.originNanos() < originNanos && (state == State.RUNNING || hasNextEvent());
+        return findNextEvent() instanceof LaneEvent.Step step
+                && step.originNanos() < originNanos
+                && (state == State.RUNNING || hasNextEvent());
     }
 
     /** Applies the next event if it can, and returns whether it did. */
@@ -172,9 +174,18 @@ final class TreeFollower {
     }
 
     /** Returns null unless all senders have delivered it. */
-private @Nullable LaneEvent findNextEvent() { LaneEvent event = null; for (ArrayDeque<LaneMessage.Event> inbox : inboxesBySender.values()) { if (inbox.isEmpty()) { return null; } event = inbox.element().event(); } return event; }
+    private @Nullable LaneEvent findNextEvent() {
+        LaneEvent event = null;
+        for (ArrayDeque<LaneMessage.Event> inbox : inboxesBySender.values()) {
+            if (inbox.isEmpty()) {
+                return null;
+            }
+            event = inbox.element().event();
+        }
+        return event;
+    }
 
-/** Removes the next event of each sender, and returns their rows. All senders forward the same scan output. */
+    /** Removes the next event of each sender, and returns their rows. All senders forward the same scan output. */
     private List<LaneEvent.Rows> removeEvents() {
         List<LaneEvent.Rows> allRows = new ArrayList<>();
         boolean isFirstSender = true;

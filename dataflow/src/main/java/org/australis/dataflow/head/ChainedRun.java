@@ -173,7 +173,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     @Override
     public long getWarmUpDuration() {
-        return Math.min(scanProgram.getMaxLookback(), LaneSet.HORIZON);
+        return scanProgram.getMaxLookback() <= LaneSet.HORIZON ? scanProgram.getMaxLookback() : LaneSet.HORIZON / 2;
     }
 
     @Override
@@ -231,9 +231,11 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     @Override
-    public Condition getCondition() { return new Condition(getTimeliness(), output.isStalled(), hasScanInput, hasAllInput()); }
+    public Condition getCondition() {
+        return new Condition(getTimeliness(), output.isStalled(), hasScanInput, hasAllInput());
+    }
 
-private Timeliness getTimeliness() {
+    private Timeliness getTimeliness() {
         if (!lanes.isStableLaneLate()) {
             return super.isBehind() ? Timeliness.DELAYED : Timeliness.CURRENT;
         }
@@ -250,14 +252,10 @@ private Timeliness getTimeliness() {
         return union.getStableFrontier() >= query.findOutputEnd();
     }
 
-    
-
     @Override
     public boolean isCurrent() {
         return member.isCurrent();
     }
-
-    
 
     @Override
     public void resumeStableLane() {
@@ -268,8 +266,11 @@ private Timeliness getTimeliness() {
     public @Nullable TreeDriver tryStartTree(boolean hasStableRoot, EventLog log) {
         LaneState stable = states.getStableState();
 
-        long outputFrom =
-                hasStableRoot ? stable.getOutputFrontier() : union.getTimeline().getLiveFrom();
+        OriginTimeline timeline = union.getTimeline();
+        long outputFrom = hasStableRoot
+                ? stable.getOutputFrontier()
+                : timeline.findLastSentBy(
+                        timeline.getLiveFrom(), getNowNanos() - query.getEntry().maxDelayNanos());
         isRootAwaited = hasStableRoot ? stable.isStepStarted() : isRootAwaited;
         if (hasStableRoot ? isRootAwaited : outputFrom == Timestamps.END) {
             return null;
@@ -279,7 +280,7 @@ private Timeliness getTimeliness() {
                 : LaneOperators.createEmpty(
                         scanProgram, outputFrom, Timestamps.subtract(outputFrom, getWarmUpDuration()));
         trees.removeIf(ScanLanes::hasEnded);
-        trees.add(new ScanLanes(context, query, union.getTimeline(), root, outputFrom, hasStableRoot, log, output));
+        trees.add(new ScanLanes(context, query, timeline, root, outputFrom, hasStableRoot, log, output));
         return trees.getLast();
     }
 

@@ -24,8 +24,8 @@ public final class HeadHost {
 
     public HeadHost(Endpoint endpoint, StepResources resources, InputProvider input, ReplayService replay) {
         this.replay = replay;
-        chains = new ChainHost(endpoint, resources);
         context = new HeadContext(endpoint.environment(), resources, input);
+        chains = new ChainHost(endpoint, resources, context.loopBudget());
     }
 
     /** Returns the runtime of a replica of the fragment {@code id} of {@code query}. */

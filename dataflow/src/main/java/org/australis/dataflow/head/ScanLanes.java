@@ -1,7 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.chain.ChainMember;
-import org.slf4j.LoggerFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -146,7 +146,11 @@ public final class ProducerFeeds {
     /** Applies the quota, and reacts to failed replicas. */
     public void poll() {
         for (Producer producer : producers) {
-            producer.feed().applyQuota(Math.ceilDiv(endpoint.capacities().spoolQuotaBytes(), producers.size()));
+            // A fetch starts when half of the quota is free, and should be able to use the connection's credit.
+            producer.feed()
+                    .applyQuota(Math.max(
+                            2L * endpoint.capacities().creditBytes(),
+                            Math.ceilDiv(endpoint.capacities().spoolQuotaBytes(), producers.size())));
             producer.receiver().poll();
         }
     }
