@@ -171,7 +171,8 @@ public final class IngestService implements LocalPartitions {
     /** Suspends the trimming of each copy on this node. */
     public List<RetainedCopy> retainCopies() {
         return partitions.values().stream()
-                .map(partition -> new RetainedCopy(partition, () -> partitions.containsValue(partition)))
+                .map(partition ->
+                        new RetainedCopy(partition, endpoint.name(), () -> partitions.containsValue(partition)))
                 .toList();
     }
 

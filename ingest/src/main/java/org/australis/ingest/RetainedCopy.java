@@ -12,9 +12,11 @@ import org.australis.protocol.source.LogPosition;
 public final class RetainedCopy {
     private final HostedPartition partition;
     private final Member member;
+    private final String nodeName;
     private final BooleanSupplier isOpen;
 
-    RetainedCopy(HostedPartition partition, BooleanSupplier isOpen) {
+    RetainedCopy(HostedPartition partition, String nodeName, BooleanSupplier isOpen) {
+        this.nodeName = nodeName;
         this.partition = partition;
         this.isOpen = isOpen;
         member = partition.getMember();
@@ -41,13 +43,17 @@ public final class RetainedCopy {
 
     /** Returns whether the files have every retained entry that the replica sets up to {@link #getEntry} have committed. */
     public boolean isComplete() {
-        boolean hasKeptItsLog = member.isMember()
-                && getEntry().predecessors().isEmpty()
+        boolean hasKeptItsLog = getEntry().listReplicaSets().stream()
+                        .allMatch(set -> set.members().contains(nodeName))
                 && member.getCopyState() == CopyState.CURRENT
                 && member.isHistoryComplete();
         return isOpen.getAsBoolean()
                 && (member.isCurrent() || hasKeptItsLog)
                 && member.getStore().getUnrepairedFiles().isEmpty();
+    }
+
+    public long getRetainedFrom() {
+        return member.getStore().getView().getRetainedFrom();
     }
 
     public LogPosition getLastPosition() {

@@ -2,8 +2,12 @@ package org.australis.catalog.placement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.feed.MissingInput;
 
@@ -27,6 +31,24 @@ public record PlacedFragment(QueryEntry query, int stage, int partition) {
 
     public List<String> listReplicas() {
         return query.listReplicas(stage, partition);
+    }
+
+    /** Returns the fragments whose output this one reads. */
+    public List<PlacedFragment> listProducers() {
+        return query.plan().stages().get(stage).inputs().stream()
+                .filter(input -> !input.scan())
+                .flatMap(input -> IntStream.range(
+                                0, query.plan().stages().get(input.index()).partitionCount())
+                        .mapToObj(index -> new PlacedFragment(query, input.index(), index)))
+                .toList();
+    }
+
+    /** Returns the longest lookback of the scans that this fragment reads. */
+    public Map<String, Long> getLookbacksByTable() {
+        return query.plan().stages().get(stage).inputs().stream()
+                .filter(QueryPlan.StageInput::scan)
+                .map(input -> query.plan().scans().get(input.index()))
+                .collect(Collectors.toMap(QueryPlan.Scan::table, QueryPlan.Scan::lookback, Math::max));
     }
 
     public boolean matchesStatus(ClusterStatus.FragmentStatus status) {

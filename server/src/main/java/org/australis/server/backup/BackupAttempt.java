@@ -107,7 +107,7 @@ final class BackupAttempt {
             List<StoredFile> files = downloader.downloadFiles(sessions, node, sourceFiles);
             sessions.callNode(node, BackupMethods.VERIFY_SESSION, sessions.getId());
             return files;
-        } catch (AustralisException exception) {
+        } catch (RuntimeException exception) {
             downloader.distrustVersions(sourceFiles);
             throw exception;
         } finally {

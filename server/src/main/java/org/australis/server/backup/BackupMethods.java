@@ -1,6 +1,7 @@
 package org.australis.server.backup;
 
 import java.util.List;
+import java.util.Map;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.AustralisException;
 import org.australis.dataflow.deployment.FragmentId;
@@ -41,8 +42,9 @@ final class BackupMethods {
 
     private BackupMethods() {}
 
-    /** The partitions of which a node has a complete copy, and its replicas. */
-    record NodeReport(List<PartitionEntry> partitions, List<FragmentStatus> fragments) {}
+    /** The partitions of which a node has a complete copy, the time from which those have all rows, and its replicas. */
+    record NodeReport(
+            List<PartitionEntry> partitions, Map<String, Long> retainedFromByTable, List<FragmentStatus> fragments) {}
 
     record CaptureRequest(long sessionId, List<FragmentId> fragments, List<PartitionEntry> partitions) {}
 

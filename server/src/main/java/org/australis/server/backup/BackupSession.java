@@ -12,6 +12,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -72,11 +73,13 @@ final class BackupSession {
     }
 
     NodeReport createReport() {
+        List<RetainedCopy> completeCopies =
+                copies.stream().filter(RetainedCopy::isComplete).toList();
         return new NodeReport(
-                copies.stream()
-                        .filter(RetainedCopy::isComplete)
-                        .map(RetainedCopy::getEntry)
-                        .toList(),
+                completeCopies.stream().map(RetainedCopy::getEntry).toList(),
+                completeCopies.stream()
+                        .collect(Collectors.toMap(
+                                copy -> copy.getEntry().id().table(), RetainedCopy::getRetainedFrom, Math::max)),
                 node.listFragmentStatuses());
     }
 

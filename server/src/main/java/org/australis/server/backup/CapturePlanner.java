@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -66,11 +67,8 @@ final class CapturePlanner {
 
     /** The files of two replicas differ, so the first usable one keeps successive backups incremental. */
     private String selectReplica(PlacedFragment fragment) {
-        List<FragmentStatus> statuses = fragment.listReplicas().stream()
-                .flatMap(this::findReport)
-                .flatMap(report -> report.fragments().stream())
-                .filter(fragment::matchesStatus)
-                .toList();
+        List<FragmentStatus> statuses = listStatuses(fragment);
+        long inputStart = computeInputStart(fragment);
         boolean haveAllAnswered = statuses.size() == fragment.listReplicas().size();
         long durableEnd =
                 statuses.stream().mapToLong(FragmentStatus::checkpointTime).reduce(Timestamps.BEGINNING, Math::max);
@@ -80,9 +78,33 @@ final class CapturePlanner {
                 .filter(status -> status.stableFrontier() >= durableEnd
                         && !status.hasUnresolvedDamage()
                         && !status.failure().equals(FragmentStatus.TRIMMED_INPUT))
+
+                // Such a replica may also have copied a peer's state, and not have saved it yet.
+                .filter(status -> status.checkpointTime() >= Math.min(durableEnd, inputStart))
                 .map(FragmentStatus::node)
                 .findFirst()
                 .orElseThrow(() -> createMissingCopyError(fragment.formatName(), fragment.listReplicas()));
+    }
+
+    /** Returns a time from which a checkpoint of {@code fragment} finds all of its input. */
+    private long computeInputStart(PlacedFragment fragment) {
+        LongStream scanStarts = fragment.getLookbacksByTable().entrySet().stream()
+                .flatMapToLong(scan -> reportsByNode.values().stream()
+                        .mapToLong(report ->
+                                report.retainedFromByTable().getOrDefault(scan.getKey(), Timestamps.BEGINNING))
+                        .map(time -> Timestamps.add(time, scan.getValue())));
+        LongStream producerStarts = fragment.listProducers().stream()
+                .flatMap(producer -> listStatuses(producer).stream())
+                .mapToLong(FragmentStatus::retainedFrom);
+        return LongStream.concat(scanStarts, producerStarts).reduce(Timestamps.BEGINNING, Math::max);
+    }
+
+    private List<FragmentStatus> listStatuses(PlacedFragment fragment) {
+        return fragment.listReplicas().stream()
+                .flatMap(this::findReport)
+                .flatMap(report -> report.fragments().stream())
+                .filter(fragment::matchesStatus)
+                .toList();
     }
 
     private Stream<NodeReport> findReport(String node) {
