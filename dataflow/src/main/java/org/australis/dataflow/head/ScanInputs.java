@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The readers of a head's scans at one membership version, with their streams in one {@link StreamIndex}. */
 final class ScanInputs {
-    /** A step over recent input may have this many times the usual rows, so that it reaches the next time of the step grid. */
-    private static final int LIVE_STEP_FACTOR = 8;
 
     private final QueryStreams streams;
     private final List<ScanReader> readers = new ArrayList<>();
@@ -163,7 +161,7 @@ final class ScanInputs {
             boolean isCommittedOnly,
             boolean isBacklog,
             Map<Integer, InputRows> producerRows) {
-        int maxRowCount = operators.getProgram().getStage().stepRowCount() * (isBacklog ? 1 : LIVE_STEP_FACTOR);
+        int maxRowCount = operators.getProgram().getStage().stepRowCount();
         Map<Integer, CompletableFuture<InputRows>> readsByPort = new TreeMap<>();
         producerRows.forEach((port, rows) -> readsByPort.put(port, CompletableFuture.completedFuture(rows)));
         for (int port = 0; port < readers.size(); port++) {

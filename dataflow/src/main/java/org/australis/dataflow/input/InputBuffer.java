@@ -182,7 +182,7 @@ final class InputBuffer {
                 }
             }
             if (filter.acceptsBlock(block)) {
-                gaps.removeSpan(block.getSpan());
+                gaps.removeSpan(filter.findAcceptedSpan(block));
             }
         }
         return new Gap(gaps.findStreams(span.from()), gaps.findChange(span.from(), span.to()));
@@ -220,7 +220,8 @@ final class InputBuffer {
         StreamSpanSet gaps = subtractEmptySpans(span);
         List<RowBlock> candidates = listBlocks(span, filter);
         candidates.sort(Comparator.comparing(RowBlock::updateState));
-        candidates.forEach(block -> gaps.removeSpan(block.getSpan()).forEach(part -> parts.add(new Part(block, part))));
+        candidates.forEach(block ->
+                gaps.removeSpan(filter.findAcceptedSpan(block)).forEach(part -> parts.add(new Part(block, part))));
         return parts;
     }
 

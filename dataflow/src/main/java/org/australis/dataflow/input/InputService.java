@@ -11,6 +11,7 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.ScanMembers;
 import org.australis.core.io.Scheduler;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.TimeGrid;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
@@ -19,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The reading end of the input protocol on one node. */
 public final class InputService implements InputProvider {
-    /** Urgent readers have sessions of their own, since those go to every member. */
-    private record TableKey(String table, boolean isUrgent) {}
+    /** Beyond this many for a table, further scans share one set of sessions. */
+    private static final int MAX_SELECTION_COUNT = 4;
+
+    /**
+     * What the scans that share their sessions have in common. Urgent sessions go to every member. The union of selections that constrain
+     * different columns could have the rows of one with the columns of the other, and each scan would have to filter all of that.
+     */
+    private record TableKey(String table, boolean isUrgent, List<Integer> constrainedColumns) {}
 
     private final Endpoint endpoint;
     private final MemberDirectory directory;
@@ -55,7 +62,7 @@ public final class InputService implements InputProvider {
                     endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::poll);
         }
         return tables.computeIfAbsent(
-                        new TableKey(scope.table().definition().name(), scope.isUrgent()),
+                        findKey(scope),
                         _ -> new TableInput(
                                 endpoint,
                                 directory,
@@ -81,6 +88,23 @@ public final class InputService implements InputProvider {
 
     public InputStatistics getStatistics() {
         return memory.getStatistics();
+    }
+
+    private TableKey findKey(ScanScope scope) {
+        TableDefinition table = scope.table().definition();
+        TableKey key = new TableKey(
+                table.name(),
+                scope.isUrgent(),
+                scope.selection().filter().listConstrainedColumns().stream()
+                        .filter(column -> column != table.streamColumn() && column != table.siteColumn())
+                        .toList());
+        return tables.containsKey(key)
+                        || tables.keySet().stream()
+                                        .filter(other -> other.table().equals(table.name()))
+                                        .count()
+                                < MAX_SELECTION_COUNT
+                ? key
+                : new TableKey(table.name(), scope.isUrgent(), List.of());
     }
 
     private void poll() {

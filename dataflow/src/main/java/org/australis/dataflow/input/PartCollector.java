@@ -30,7 +30,7 @@ final class PartCollector {
     }
 
     private void addPart(RowBlock block, StreamSpan span) {
-        RowBlock.State state = block.updateState();
+        RowBlock.State state = span.to() <= block.findVouchedEnd() ? RowBlock.State.VOUCHED : block.updateState();
         hasOrphanedRows |= state == RowBlock.State.ORPHANED;
         if (state == RowBlock.State.UNCOMMITTED) {
             unvouchedStreams.merge(block.getSession(), span.streams(), BitSets::uniteSets);

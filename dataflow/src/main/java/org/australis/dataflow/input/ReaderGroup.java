@@ -54,6 +54,7 @@ final class ReaderGroup implements PartitionReader.Listener {
     private long stableFrontier;
     private long liveFrontier = Timestamps.BEGINNING;
     private long nextReportNanos = Long.MIN_VALUE;
+    private long maxSpanEnd = Timestamps.BEGINNING;
     private boolean hasChanged;
 
     /** {@code scope} is that of any scan of the group. */
@@ -173,7 +174,10 @@ final class ReaderGroup implements PartitionReader.Listener {
 
     @Override
     public void onLiveSpan(BitSet spanStreams, Span span, long originNanos) {
-        if (endpoint.monotonicNanos() - originNanos > scope.deadlineNanos() / 2) {
+        maxSpanEnd = Math.max(maxSpanEnd, span.to());
+        // A lane could read the span of a source that lags far behind the others before it has learned the origin.
+        if (endpoint.monotonicNanos() - originNanos > scope.deadlineNanos() / 2
+                || span.to() < Timestamps.subtract(maxSpanEnd, scope.deadlineNanos() / 2)) {
             nextReportNanos = Long.MIN_VALUE;
         }
         List<LiveSpan> spans = unreportedSpans.computeIfAbsent(span, _ -> new ArrayList<>(1));

@@ -61,6 +61,11 @@ final class RowBlock {
         return state;
     }
 
+    /** Returns the time up to which the rows are vouched. A message may join segments that commit one by one. */
+    long findVouchedEnd() {
+        return updateState() == State.VOUCHED ? span.to() : session.findCommittedFrontier(span.streams());
+    }
+
     InputSession getSession() {
         return session;
     }

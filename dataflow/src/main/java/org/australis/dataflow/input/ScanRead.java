@@ -15,8 +15,8 @@ final class ScanRead {
 
     private final long from;
     private final long limit;
-    private final int maxRowCount;
-    private final BitSet rejectedStreams;
+    private final Request request;
+    private final ReaderGroup group;
     private final InputResources resources;
     private final List<PartitionRead> partitionReads = new ArrayList<>();
     private final CompletableFuture<InputRows> result = new CompletableFuture<>();
@@ -24,13 +24,12 @@ final class ScanRead {
     /** The partition whose rows the last attempt lacked. */
     private @Nullable PartitionRead blockedRead;
 
-    /** The scan's own condition rejects the rows of {@code rejectedStreams}, so they need not be removed. */
-    ScanRead(long from, long limit, int maxRowCount, BitSet rejectedStreams, InputResources resources) {
-        this.from = from;
+    ScanRead(Request request, long limit, ReaderGroup group, InputResources resources) {
+        this.request = request;
         this.limit = limit;
-        this.maxRowCount = maxRowCount;
-        this.rejectedStreams = rejectedStreams;
+        this.group = group;
         this.resources = resources;
+        from = request.from();
     }
 
     CompletableFuture<InputRows> getResult() {
@@ -60,7 +59,12 @@ final class ScanRead {
         if (result.isDone() || (blockedRead != null && blockedRead.lacksFirstRows())) {
             return result.isDone();
         }
-        StepSizer sizer = new StepSizer(from, maxRowCount);
+        InputRows sharedRows = group.findRows(request, limit);
+        if (sharedRows != null) {
+            result.complete(sharedRows);
+            return true;
+        }
+        StepSizer sizer = new StepSizer(from, request.maxRowCount(), resources.stepGrid());
         long end = limit;
         for (PartitionRead read : partitionReads) {
             InputBuffer buffer = read.input().getBuffer();
@@ -72,12 +76,14 @@ final class ScanRead {
             }
             end = gap.to();
         }
-        result.complete(collectRows(sizer.findStepEnd(end, resources.stepGrid())));
+        InputRows rows = collectRows(sizer.findStepEnd(end));
+        group.recordRows(request, limit, rows);
+        result.complete(rows);
         return true;
     }
 
     private InputRows collectRows(long to) {
-        PartCollector collector = new PartCollector(resources, rejectedStreams);
+        PartCollector collector = new PartCollector(resources, group.getRejectedStreams());
         for (PartitionRead read : partitionReads) {
             collector.addPartition(read.input()
                     .getBuffer()

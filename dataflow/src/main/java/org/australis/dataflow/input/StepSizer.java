@@ -3,6 +3,7 @@ package org.australis.dataflow.input;
 import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.time.TimeGrid;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.StreamSpan;
@@ -16,8 +17,13 @@ final class StepSizer {
     /** From this size on, equal batches for all lanes are worth more than longer steps. */
     private static final int DENSE_CELL_ROW_COUNT = 4096;
 
+    /** A step may have this many times {@link #maxRowCount} in order to reach the end of a cell. */
+    private static final int MAX_CELL_FACTOR = 8;
+
     private final long from;
     private final int maxRowCount;
+    private final TimeGrid grid;
+    private final long cellEnd;
     private final List<LogEntry.Segment> extents = new ArrayList<>();
 
     /** Of the blocks of one partition that have no rows before {@link #from}, up to the first that exceeds the step. */
@@ -25,7 +31,10 @@ final class StepSizer {
 
     private long passedEnd;
 
-    StepSizer(long from, int maxRowCount) {
+    /** Dense input is read in the cells of {@code grid}. */
+    StepSizer(long from, int maxRowCount, TimeGrid grid) {
+        this.grid = grid;
+        cellEnd = grid.roundDown(Timestamps.add(from, grid.width()));
         this.from = from;
         this.maxRowCount = maxRowCount;
     }
@@ -37,19 +46,22 @@ final class StepSizer {
         return buffer.visitBlocks(span, filter, this::tryAddBlock);
     }
 
-    /** {@code limit} must not exceed any result of {@link #addBlocks}. Dense input is read in the cells of {@code grid}. */
-    long findStepEnd(long limit, TimeGrid grid) {
+    /** {@code limit} must not exceed any result of {@link #addBlocks}. */
+    long findStepEnd(long limit) {
         extents.removeIf(extent -> !extent.mayHaveRowsIn(from, limit));
         long end = StepPlanner.findStepEnd(extents, from, limit, maxRowCount);
+        if (end < Math.min(limit, cellEnd) && maxRowCount >= DENSE_CELL_ROW_COUNT) {
+            return StepPlanner.findStepEnd(extents, from, Math.min(limit, cellEnd), MAX_CELL_FACTOR * maxRowCount);
+        }
         double cellCount = ((double) end - (double) from) / (double) grid.width();
         return cellCount > 1 && StepPlanner.estimateRowCount(extents, from, end) >= cellCount * DENSE_CELL_ROW_COUNT
-                ? grid.roundDown(from + grid.width())
+                ? cellEnd
                 : end;
     }
 
     private boolean tryAddBlock(RowBlock block) {
         StreamSpan span = block.getSpan();
-        if (passedRowCount > maxRowCount && span.from() >= passedEnd) {
+        if (passedRowCount > maxRowCount && span.from() >= Math.max(passedEnd, cellEnd)) {
             return false;
         }
         EncodedRows rows = block.getRows();

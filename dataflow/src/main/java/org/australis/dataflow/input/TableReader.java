@@ -182,8 +182,7 @@ final class TableReader implements ScanReader {
     }
 
     private CompletableFuture<InputRows> startRead(ScanRead.Request request, long limit) {
-        ScanRead read =
-                new ScanRead(request.from(), limit, request.maxRowCount(), group.getRejectedStreams(), resources);
+        ScanRead read = new ScanRead(request, limit, group, resources);
         BlockFilter filter = new BlockFilter(minVersion, request.isCommittedOnly());
         boolean readsAllStreams = request.streams().equals(getStreams());
         for (int index = 0; index < partitions.size(); index++) {
@@ -198,9 +197,7 @@ final class TableReader implements ScanReader {
             }
         }
         boolean isComplete = read.tryComplete();
-        if (isComplete) {
-            group.recordRows(request, limit, read.getResult().resultNow());
-        } else {
+        if (!isComplete) {
             hasFetched = true;
             pendingReads.add(read);
             input.addWaitingReader(this);

@@ -96,20 +96,26 @@ class InputBufferTest {
     }
 
     private void checkLookup(StreamSpan span, BlockFilter filter) {
-        List<RowBlock> acceptedBlocks = blocks.stream()
-                .filter(block -> block.getVersion().number() >= filter.minVersion()
-                        && (!filter.isCommittedOnly()
-                                || block.getSpan().to() <= frontiers.getOrDefault(block.getSession(), 0L)))
-                .toList();
+        Map<RowBlock, StreamSpan> acceptedSpans = new HashMap<>();
+        for (RowBlock block : blocks) {
+            StreamSpan blockSpan = block.getSpan();
+            long to = filter.isCommittedOnly()
+                    ? Math.min(blockSpan.to(), frontiers.getOrDefault(block.getSession(), 0L))
+                    : blockSpan.to();
+            if (block.getVersion().number() >= filter.minVersion() && to > blockSpan.from()) {
+                acceptedSpans.put(block, new StreamSpan(blockSpan.streams(), blockSpan.from(), to));
+            }
+        }
         Gap gap = buffer.findGap(span, filter);
         List<InputBuffer.Part> parts = buffer.listParts(span, filter);
-        assertThat(parts).allMatch(part -> acceptedBlocks.contains(part.block()));
+        assertThat(parts)
+                .allMatch(part -> acceptedSpans.containsKey(part.block())
+                        && part.span().to() <= acceptedSpans.get(part.block()).to());
         assertThat(gap.to()).isBetween(span.from() + 1, span.to());
         for (long time = span.from(); time < span.to(); time++) {
             BitSet neededStreams =
                     BitSets.subtractSet(span.streams(), InputCluster.createSet(listStreams(emptySpans.stream(), time)));
-            BitSet bufferedStreams =
-                    InputCluster.createSet(listStreams(acceptedBlocks.stream().map(RowBlock::getSpan), time));
+            BitSet bufferedStreams = InputCluster.createSet(listStreams(acceptedSpans.values().stream(), time));
             assertThat(listStreams(parts.stream().map(InputBuffer.Part::span), time))
                     .isEqualTo(BitSets.intersectSets(neededStreams, bufferedStreams).stream()
                             .toArray());

@@ -14,6 +14,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Capacities;
+import org.australis.core.selection.ColumnRange;
+import org.australis.core.selection.RangeFilter;
+import org.australis.core.selection.Selection;
 import org.australis.dataflow.input.InputCluster.Row;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +41,8 @@ class SharedInputTest {
             ScanReader reader = readers.get(index);
             for (long from = 0; from < INPUT_END; ) {
                 long limit = Math.min(INPUT_END, from + (index + 1) * SECOND / 4);
-                InputRows rows = reader.read(from, limit, reader.getStreams(), index % 2 == 0, false, 100_000)
+                InputRows rows = reader.read(
+                                from, limit, reader.getStreams(), index % 2 == 0, false, (index + 1) * 8192)
                         .resultNow();
                 batches.addAll(rows.batches().get());
                 from = rows.to();
@@ -56,6 +60,38 @@ class SharedInputTest {
         sendRows();
 
         assertThat(cluster.liveSpans).hasSizeBetween(20, 21);
+    }
+
+    @Test
+    void committedPartOfAMessageIsReadWithoutWaitingForTheRest() {
+        ScanReader reader = cluster.openReader();
+        cluster.world.runFor(SECOND);
+        Row committedRow = new Row(1, 0, 7);
+        cluster.members.getFirst().commitLiveSegment(createSegment(reader.getStreams(), 0, 10, List.of(committedRow)));
+        cluster.members
+                .getFirst()
+                .appendLiveSegment(createSegment(reader.getStreams(), 10, 20, List.of(new Row(11, 0, 8))));
+        cluster.world.runFor(SECOND);
+
+        InputRows rows =
+                reader.read(0, 10, reader.getStreams(), true, false, 100).resultNow();
+
+        assertThat(cluster.liveSpans).hasSize(1);
+        assertThat(InputCluster.listRows(rows)).containsExactly(committedRow);
+    }
+
+    @Test
+    void selectiveScanDoesNotReadTheRowsOfAnUnselectiveOne() {
+        cluster.openReader();
+        ScanReader reader = cluster.openReader(
+                new Selection(
+                        null,
+                        List.of(0, 1, 2),
+                        RangeFilter.fromRange(ColumnRange.createInterval(InputCluster.VALUE_COLUMN, 0, 0))),
+                false);
+        sendRows();
+
+        assertThat(cluster.readRows(reader, 0, INPUT_END, true)).hasSize((int) ROW_COUNT / SEGMENT_ROW_COUNT);
     }
 
     @Test
