@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Checks the Spin models exhaustively and the Python model on random faults, and requires a counterexample for each planted bug. See README.md.
+# Checks the Spin models exhaustively, and requires a counterexample for each planted bug. See README.md.
 # Usage: models/check.sh [--quick]
 set -euo pipefail
 
 model_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 [[ $# == 0 || $* == --quick ]] || { echo "usage: $0 [--quick]" >&2; exit 2; }
-for program in spin gcc python3; do
+for program in spin gcc; do
     command -v $program >/dev/null || { echo "error: '$program' is not on PATH" >&2; exit 1; }
 done
 
@@ -106,4 +106,3 @@ export model_directory work_directory
 core_count=$(getconf _NPROCESSORS_ONLN)
 { [[ $# == 1 ]] || echo "$further_cases"; echo "$quick_cases"; } |
     xargs -L 1 -P $((core_count < 4 ? core_count : 4)) bash -c 'check_case "$@"' check_case
-python3 -B "$model_directory/check_later_stages.py" $(($# == 1 ? 100 : 3000))

@@ -32,15 +32,13 @@ class QueryStatusTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void outputThatIsBehindForLackOfProcessingTimeIsNotStable(boolean hasHead) {
-        QuerySpec query = hasHead
+    void outputThatIsBehindForLackOfProcessingTimeIsNotStable(boolean hasOneFragment) {
+        QuerySpec query = hasOneFragment
                 ? QuerySpec.of(QueryTemplate.ALL_EVENTS, "regions = 'r1,r2'")
                 : new QuerySpec(
                         NAME, QueryTemplate.SELF_JOIN, 3 * SECOND, List.of("regions = 'r1,r2'", "parallelism = 2"));
         Simulation simulation = new Simulation(1, Scenarios.THREE_REGIONS, List.of(query));
-        List<String> scanNodes = hasHead
-                ? simulation.getCluster().listReplicas(NAME, 0)
-                : simulation.getCluster().listMembers("events", "r3");
+        List<String> scanNodes = simulation.getCluster().listReplicas(NAME, 0);
         scanNodes.forEach(node -> Scenarios.getNode(simulation, node).setMaxStepNanos(30 * SECOND));
         simulation.runFor(4 * SECOND);
         assertThat(getLastState(simulation.getSubscribers().getFirst())).isNotEqualTo(FeedState.STABLE);
