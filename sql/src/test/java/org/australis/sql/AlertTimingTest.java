@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.KeyTolerance;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 import org.junit.jupiter.api.Test;
 
 /** The key of each query is its first column. {@link QueryVerifier} checks the bounds against the rows of all test queries. */
@@ -66,5 +68,17 @@ class AlertTimingTest {
     private static AlertTiming deriveTiming(String... versions) {
         return TestTables.deriveAlertTiming(
                 Stream.of(versions).map(TestTables::planQuery).toList(), 0, List.of());
+    }
+
+    @Test
+    void extremumOfSharedPanesStaysATimeColumn() {
+        QueryPlan plan = TestTables.planQuery("""
+        WITH peaks AS (SELECT MAX(ts) AS ts, k FROM TABLE(TUMBLE(TABLE b, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+                       GROUP BY window_start, window_end, k)
+        SELECT l.ts FROM peaks l WHERE l.k < 3 AND NOT EXISTS (
+          SELECT 1 FROM peaks s WHERE s.k = 4 AND s.ts BETWEEN l.ts AND l.ts + INTERVAL '1' SECOND)""");
+        assertThat(plan.scans()).hasSize(1);
+        assertThat(TestTables.deriveAlertTiming(List.of(plan), 0, List.of()).idRetentionNanos())
+                .isLessThan(2 * Timestamps.SECOND);
     }
 }

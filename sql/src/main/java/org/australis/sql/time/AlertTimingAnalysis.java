@@ -7,8 +7,10 @@ import org.australis.core.schema.AlertTiming;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.logical.Lists;
 
 /** Derives a query's {@link AlertTiming} from its stored plans and its key. See journal/alert-lifecycle.md. */
@@ -60,8 +62,45 @@ public final class AlertTimingAnalysis {
                         input -> analyzeStep(
                                 plan, (input.scan() ? plan.scans() : plan.stages()).get(input.index()), tablesByName));
         };
-        TimeAnalysis analysis = new TimeAnalysis(port -> inputs.get(port).times());
+        TimeAnalysis analysis = new TimeAnalysis((port, predicate) -> predicate
+                                instanceof Expression.ColumnReference key
+                        && step instanceof QueryPlan.Stage stage
+                        && stage.inputs().get(port).scan()
+                ? analyzeFilteredScan(plan.scans().get(stage.inputs().get(port).index()), key.index(), tablesByName)
+                : inputs.get(port).times());
         return new StepOutput(analysis.getTimes(step.root()), computeMaxDelay(step.root(), analysis, inputs));
+    }
+
+    /**
+     * Returns the times of the rows of {@code scan} in which {@code column} is true. Panes that several aggregates share have the filter of each as a
+     * key, and its arguments are NULL only where that key is not true.
+     */
+    private static RowTimes analyzeFilteredScan(
+            QueryPlan.Scan scan, int column, Function<String, TableDefinition> tablesByName) {
+        PlanNode root = scan.root();
+        if (root instanceof PlanNode.WindowAggregate panes
+                && panes.input() instanceof PlanNode.Calc calc
+                && column >= 1
+                && column <= panes.keys().size()) {
+            Expression filter = calc.projections().get(panes.keys().get(column - 1));
+            List<Expression> operands = Lists.map(
+                    calc.projections(),
+                    operand -> operand instanceof Expression.Call call
+                                    && call.function() == ScalarFunction.CASE
+                                    && call.arguments().getFirst().equals(filter)
+                            ? call.arguments().get(1)
+                            : operand);
+            root = new PlanNode.WindowAggregate(
+                    new PlanNode.Calc(calc.input(), calc.predicate(), operands, calc.schema()),
+                    panes.phase(),
+                    panes.timeColumn(),
+                    panes.slide(),
+                    panes.size(),
+                    panes.delay(),
+                    panes.keys(),
+                    panes.calls());
+        }
+        return new TimeAnalysis(_ -> RowTimes.forTable(tablesByName.apply(scan.table()))).getTimes(root);
     }
 
     private static long computeMaxDelay(PlanNode node, TimeAnalysis analysis, List<StepOutput> inputs) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PartialAggregateLayout;
 import org.australis.engine.plan.PartialAggregateLayout.State;
@@ -17,16 +18,27 @@ import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
 import org.australis.engine.plan.TimeColumn;
 import org.australis.sql.logical.Lists;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the {@link RowTimes} of each operator of an operator tree or of one step, from the result times that
  * {@link PlanNode} specifies. Placement and parallelism are applied later, so they cannot change a result time.
  */
 public final class TimeAnalysis {
-    private final IntFunction<RowTimes> timesByPort;
+    private final PortTimes timesByPort;
     private final IdentityHashMap<PlanNode, RowTimes> cache = new IdentityHashMap<>();
 
+    /** Describes the input of the analyzed operators. */
+    interface PortTimes {
+        /** Returns the times of those rows of {@code port} that satisfy {@code predicate}, or of all if it is null. */
+        RowTimes getTimes(int port, @Nullable Expression predicate);
+    }
+
     public TimeAnalysis(IntFunction<RowTimes> timesByPort) {
+        this((port, _) -> timesByPort.apply(port));
+    }
+
+    TimeAnalysis(PortTimes timesByPort) {
         this.timesByPort = timesByPort;
     }
 
@@ -41,9 +53,12 @@ public final class TimeAnalysis {
 
     private RowTimes deriveTimes(PlanNode node) {
         return switch (node) {
-            case PlanNode.Input input -> timesByPort.apply(input.port());
+            case PlanNode.Input input -> timesByPort.getTimes(input.port(), null);
             case PlanNode.Calc calc -> {
-                RowTimes times = getTimes(calc.input()).copy();
+                RowTimes times = (calc.input() instanceof PlanNode.Input input
+                                ? timesByPort.getTimes(input.port(), calc.predicate())
+                                : getTimes(calc.input()))
+                        .copy();
                 yield times.selectVariables(
                         Lists.map(calc.projections(), times::addExpression), times.listResultVariables());
             }
