@@ -22,12 +22,13 @@ final class DemandRule {
     private final long periodNanos;
     private final boolean hasLongLookback;
     private final Stopwatch blockage = new Stopwatch();
-    private final Stopwatch omission = new Stopwatch();
+    private final Stopwatch candidateAge = new Stopwatch();
     private final Stopwatch missingHistory = new Stopwatch();
 
     /** Whether it has lacked a viable tree since it was last current. */
     private boolean hasLackedTree;
 
+    private List<Route> lastCandidates = List.of();
     private long lastStableFrontier = Timestamps.BEGINNING;
     private long reportedFrontier = Timestamps.BEGINNING;
     private long nextReportNanos = Long.MIN_VALUE;
@@ -45,15 +46,20 @@ final class DemandRule {
         List<LaneTree> advancingTrees =
                 viableTrees.stream().filter(tree -> tree.hasActiveHead(routes)).toList();
         boolean isBlocked = blockage.checkDuration(offer.timeliness() == Timeliness.BLOCKED, context.getSlackNanos());
-        boolean allowsOmission = omission.checkDuration(
-                !routes.isEmpty() && routes.stream().noneMatch(Route::isComplete), context.getSlackNanos());
+
         // All replicas choose the same head, and so share a tree.
-        List<Route> requests = routes.stream()
-                .filter(route -> isBlocked && (route.isComplete() || allowsOmission) && route.isMinimalAmong(routes))
+        List<Route> candidates = routes.stream()
+                .filter(route -> isBlocked && route.isMinimalAmong(routes))
                 .filter(route ->
                         advancingTrees.stream().noneMatch(tree -> tree.route().coversRoute(route)))
                 .sorted(Comparator.comparing(Route::headFragment).thenComparingInt(context::findChain))
                 .limit(1)
+                .toList();
+        // A route that has just appeared may not have arrived through all producers yet.
+        boolean isSettled = candidateAge.checkDuration(candidates.equals(lastCandidates), context.getSlackNanos());
+        lastCandidates = candidates;
+        List<Route> requests = candidates.stream()
+                .filter(route -> route.isComplete() || isSettled)
                 .toList();
         boolean isLate = offer.timeliness() != Timeliness.CURRENT;
         hasLackedTree = isLate && (hasLackedTree || !requests.isEmpty());
