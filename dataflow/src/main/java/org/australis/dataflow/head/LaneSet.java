@@ -118,9 +118,7 @@ final class LaneSet {
 
     /** Returns whether {@code lane} is about to read overdue input. */
     boolean hasOverdueInput(Lane lane) {
-        return !overdueInput
-                .listRuns(lane.getFrontier(), Timestamps.add(lane.getFrontier(), HORIZON))
-                .isEmpty();
+        return overdueInput.overlapsSpan(lane.getFrontier(), Timestamps.add(lane.getFrontier(), HORIZON));
     }
 
     /** Returns whether overdue input has no output because a tentative step has failed. */

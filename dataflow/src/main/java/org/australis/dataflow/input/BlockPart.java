@@ -17,10 +17,10 @@ record BlockPart(
         return block.getRows().estimateRowCount(from, to);
     }
 
-    /** {@code payload} has all rows of the block. Any thread may call it. */
-    Batch decodeRows(EncodedRows payload) {
-        Batch blockRows = block.getDecodedRows().getOrCompute(payload::decodeBatch);
-        Batch slice = from <= payload.firstRowTime() && to >= payload.rowsEnd() ? blockRows : blockRows.slice(from, to);
+    /** Any thread may call it. */
+    Batch decodeRows() {EncodedRows rows = block.getRows();
+        Batch blockRows = block.decodeRows();
+        Batch slice = from <= rows.firstRowTime() && to >= rows.rowsEnd() ? blockRows : blockRows.slice(from, to);
         return streams == null
                 ? slice
                 : block.getMapping().filterRows(slice, block.getVersion().selection(), streams);

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
@@ -39,28 +39,22 @@ final class BufferMemory {
         void evictBlock(RowBlock block);
     }
 
-    /** The steps that read a payload share one {@code copy}. */
-    private record SpilledPayload(SpillMemory.Location location, WeakValue<ChunkedBytes> copy) {}
+    
 
     private record Allocation(Owner owner, long creationNanos) {}
 
     /** Blocks whose payloads are in memory, oldest first. */
     private static final class Pool {
-        private final SequencedSet<RowBlock> blocks = new LinkedHashSet<>();
-        private long byteCount;
+        private final SequencedMap<RowBlock, Long> sizesByBlock = new LinkedHashMap<>();
+private long byteCount;
 
-        void addBlock(RowBlock block) {
-            blocks.add(block);
-            byteCount += block.getRows().estimateBufferedBytes();
-        }
+void addBlock(RowBlock block) {long size = block.getRows().estimateBufferedBytes(); sizesByBlock.put(block, size); byteCount += size;}
 
-        void removeBlock(RowBlock block) {
-            byteCount -= blocks.remove(block) ? block.getRows().estimateBufferedBytes() : 0;
-        }
+void removeBlock(RowBlock block) {byteCount -= Objects.requireNonNullElse(sizesByBlock.remove(block), 0L);}
     }
 
     private final Map<RowBlock, Allocation> allocations = new LinkedHashMap<>();
-    private final Map<RowBlock, SpilledPayload> spilledPayloads = new LinkedHashMap<>();
+    private final Set<RowBlock> spilledBlocks = new LinkedHashSet<>();
 
     private final Pool recentPool = new Pool();
     private final Pool backlogPool = new Pool();
@@ -98,25 +92,15 @@ final class BufferMemory {
         (source == Source.BACKLOG_FETCH ? backlogPool : recentPool).addBlock(block);
     }
 
-    /** Returns the rows of a block with their payload. */
-    EncodedRows loadRows(RowBlock block) {
-        SpilledPayload payload = spilledPayloads.get(block);
-        return payload == null
-                ? block.getRows()
-                : block.getRows()
-                        .withPayload(payload.copy().getOrCompute(() -> spillMemory.readPayload(payload.location())));
-    }
+
 
     /** Accounts for a block that its owner has removed. */
     void releaseBlock(RowBlock block) {
         allocations.remove(block);
-        block.clearSharedBatches();
+        
         recentPool.removeBlock(block);
         backlogPool.removeBlock(block);
-        SpilledPayload payload = spilledPayloads.remove(block);
-        if (payload != null) {
-            spillMemory.releasePayload(payload.location());
-        }
+        spilledBlocks.remove(block); block.releaseMemory(spillMemory);
     }
 
     void evictExpiredBlocks() {
@@ -135,7 +119,7 @@ final class BufferMemory {
 
     /** Returns the heap size of the spilled blocks without their payloads. */
     private long countIndexBytes() {
-        return spilledPayloads.size() * EncodedRows.EMPTY.estimateBufferedBytes();
+        return spilledBlocks.size() * EncodedRows.EMPTY.estimateBufferedBytes();
     }
 
     private void reserveBytes(long byteCount) {
@@ -146,8 +130,8 @@ final class BufferMemory {
         hasFreedMemory = true;
         while (hasFreedMemory && countBytes() + byteCount > maxBytes) {
             hasFreedMemory = trySpillOldest(recentPool)
-                    || (countIndexBytes() <= maxBytes / 3 && tryEvictOldest(backlogPool.blocks))
-                    || tryEvictOldest(spilledPayloads.keySet())
+                    || (countIndexBytes() <= maxBytes / 3 && tryEvictOldest(backlogPool.sizesByBlock.keySet()))
+                    || tryEvictOldest(spilledBlocks)
                     || tryEvictOldest(allocations.keySet())
                     || trySpillOldest(backlogPool);
         }
@@ -155,19 +139,16 @@ final class BufferMemory {
 
     /** Evicts older spilled blocks as needed. */
     private boolean trySpillOldest(Pool pool) {
-        if (pool.blocks.isEmpty()) {
+        if (pool.sizesByBlock.isEmpty()) {
             return false;
         }
-        RowBlock block = pool.blocks.getFirst();
-        SpillMemory.Location location;
-        while ((location = spillMemory.tryWritePayload(block.getRows().payload())) == null) {
-            if (!tryEvictOldest(spilledPayloads.keySet())) {
+        RowBlock block = pool.sizesByBlock.firstEntry().getKey();
+        while (!block.trySpillPayload(spillMemory)) {
+            if (!tryEvictOldest(spilledBlocks)) {
                 return false;
             }
         }
-        spilledPayloads.put(block, new SpilledPayload(location, new WeakValue<>()));
-        pool.removeBlock(block);
-        block.releasePayload();
+        spilledBlocks.add(block); pool.removeBlock(block);
         return true;
     }
 

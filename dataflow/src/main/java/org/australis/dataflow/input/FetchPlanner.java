@@ -56,12 +56,9 @@ final class FetchPlanner {
 
     /** Returns the unfinished reads that start in {@code [from, to)}. */
     List<PartitionRead> listWaitingReads(long from, long to) {
-        return waitingReads.stream()
-                .map(WaitingRead::read)
-                .filter(read -> !read.result().isDone()
-                        && read.span().from() >= from
-                        && read.span().from() < to)
-                .toList();
+        List<PartitionRead> reads = new ArrayList<>();
+for (WaitingRead waiting : waitingReads) {long start = waiting.read().span().from(); if (start >= from && start < to && !waiting.read().result().isDone()) {reads.add(waiting.read());}}
+return reads;
     }
 
     void startFetches(InputDemand demand, long maxBytes) {

@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +38,9 @@ final class RowBlock {
     private final SelectionVersion version;
     private final StreamSpan span;
     private final boolean hasUnlistedStreams;
-    private EncodedRows rows;
+    private volatile EncodedRows rows;
+private SpillMemory.@Nullable Location location;
+private boolean isRead;
     private State state;
 
     /** {@code memberSpan} has the stream indexes of the session's member. */
@@ -82,31 +85,39 @@ final class RowBlock {
         return span;
     }
 
-    /** The payload is empty once it has been spilled. Only the event loop may call it. */
+    /** The payload is empty while it is spilled. */
     EncodedRows getRows() {
         return rows;
     }
 
-    WeakValue<Batch> getDecodedRows() {
-        return decodedRows;
-    }
+/** Any thread may call it after {@link #recordRead}, even once the block has left its buffer. */
+Batch decodeRows() {return decodedRows.getOrCompute(() -> loadRows().decodeBatch());}
+
+void recordRead() {isRead = true;}
 
     /** Returns the batch of {@code parts}, which begin in this block. Only the event loop may call it. */
     WeakBatch getSharedBatch(List<BlockPart> parts) {
         if (batchesByParts.size() > MAX_SHARED_BATCH_COUNT) {
-            clearSharedBatches();
+            batchesByParts.clear();
         }
         return batchesByParts.computeIfAbsent(parts, _ -> new WeakBatch());
     }
 
-    /** Drops the references to other blocks. */
-    void clearSharedBatches() {
-        batchesByParts.clear();
-    }
 
-    void releasePayload() {
-        rows = rows.withPayload(ChunkedBytes.EMPTY);
-    }
+
+synchronized boolean trySpillPayload(SpillMemory memory) {
+ location = memory.tryWritePayload(rows.payload());
+ rows = location == null ? rows : rows.withPayload(ChunkedBytes.EMPTY);
+ return location != null;
+}
+
+/** Frees its pages, and its references to other blocks. A step that has yet to decode it finds the payload in the heap. */
+synchronized void releaseMemory(SpillMemory memory) {
+ batchesByParts.clear();
+ if (location != null) {rows = isRead ? loadRows() : rows; memory.releasePayload(location); location = null;}
+}
+
+private synchronized EncodedRows loadRows() {return location == null ? rows : rows.withPayload(location.readPayload());}
 
     /** Returns whether every row belongs to one of {@code streams}. */
     boolean hasOnlyStreams(BitSet streams) {

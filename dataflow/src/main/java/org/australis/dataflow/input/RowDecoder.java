@@ -17,12 +17,9 @@ final class RowDecoder implements Supplier<List<Batch>> {
 
     private static final int MAX_ROW_COUNT = 1 << 15;
 
-    private record SharedBatch(List<BlockPart> parts, List<EncodedRows> payloads, WeakBatch batch) {
+    private record SharedBatch(List<BlockPart> parts,  WeakBatch batch) {
         Batch decodeParts() {
-            List<Batch> batches = new ArrayList<>(parts.size());
-            for (int index = 0; index < parts.size(); index++) {
-                batches.add(parts.get(index).decodeRows(payloads.get(index)));
-            }
+            List<Batch> batches = new ArrayList<>(parts.size()); for (BlockPart part : parts) {batches.add(part.decodeRows());}
             RowBlock block = parts.getFirst().block();
             return block.getVersion()
                     .selection()
@@ -33,11 +30,11 @@ final class RowDecoder implements Supplier<List<Batch>> {
 
     private final List<SharedBatch> batches = new ArrayList<>();
     private List<BlockPart> parts = new ArrayList<>();
-    private List<EncodedRows> payloads = new ArrayList<>();
+    
     private long rowCount;
 
-    /** {@code payload} has all rows of the part's block. */
-    void addPart(BlockPart part, EncodedRows payload) {
+    
+    void addPart(BlockPart part) {
         if (!parts.isEmpty()
                 && (rowCount + part.estimateRowCount() > MAX_ROW_COUNT
                         || part.block().getVersion().number()
@@ -45,7 +42,7 @@ final class RowDecoder implements Supplier<List<Batch>> {
             endBatch();
         }
         parts.add(part);
-        payloads.add(payload);
+        
         rowCount += part.estimateRowCount();
     }
 
@@ -58,9 +55,9 @@ final class RowDecoder implements Supplier<List<Batch>> {
     void endBatch() {
         if (!parts.isEmpty()) {
             batches.add(
-                    new SharedBatch(parts, payloads, parts.getFirst().block().getSharedBatch(parts)));
+                    new SharedBatch(parts, parts.getFirst().block().getSharedBatch(parts)));
             parts = new ArrayList<>();
-            payloads = new ArrayList<>();
+            
             rowCount = 0;
         }
     }

@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,10 +17,19 @@ final class SpillMemory {
     private static final int PAGES_PER_SLAB = 256;
 
     /** A stored payload. */
-    record Location(int[] pages, int length) {}
+    record Location(List<ByteBuffer> slabs, int[] pages, int length) {
+/** Any thread may call it until the payload is released. */
+ChunkedBytes readPayload() {
+ byte[] bytes = new byte[length];
+ for (int offset = 0; offset < length; offset += PAGE_BYTES) {
+  int page = pages[offset / PAGE_BYTES];
+  slabs.get(page / PAGES_PER_SLAB).get(page % PAGES_PER_SLAB * PAGE_BYTES, bytes, offset, Math.min(PAGE_BYTES, length - offset));
+ }
+ return ChunkedBytes.wrapArray(bytes);
+}}
 
     private final long maxPageCount;
-    private final List<ByteBuffer> slabs = new ArrayList<>();
+    private final List<ByteBuffer> slabs = new CopyOnWriteArrayList<>();
     private final IntArrayList freePages = new IntArrayList();
     private int usedPageCount;
 
@@ -51,22 +61,10 @@ final class SpillMemory {
                             offset,
                             Math.min(PAGE_BYTES, payload.getSize() - offset));
         }
-        return new Location(pages, payload.getSize());
+        return new Location(slabs, pages, payload.getSize());
     }
 
-    ChunkedBytes readPayload(Location location) {
-        byte[] bytes = new byte[location.length()];
-        for (int offset = 0; offset < bytes.length; offset += PAGE_BYTES) {
-            int page = location.pages()[offset / PAGE_BYTES];
-            slabs.get(page / PAGES_PER_SLAB)
-                    .get(
-                            page % PAGES_PER_SLAB * PAGE_BYTES,
-                            bytes,
-                            offset,
-                            Math.min(PAGE_BYTES, bytes.length - offset));
-        }
-        return ChunkedBytes.wrapArray(bytes);
-    }
+
 
     void releasePayload(Location location) {
         freePages.addElements(freePages.size(), location.pages());

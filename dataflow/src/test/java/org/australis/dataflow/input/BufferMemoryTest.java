@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class BufferMemoryTest {
     private static final BitSet BOTH_STREAMS = createSet(0, 1);
 
-    private InputCluster cluster = new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("home", "home"), true);
+    private final InputCluster cluster = new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("home", "home"), true);
 
     @Test
     void replayStaysWithinATwelfthOfTheHeapWhileAnotherReaderStandsStill() {
@@ -72,18 +72,17 @@ class BufferMemoryTest {
         assertThat(cluster.world.getTime()).isLessThan(34 * SECOND);
     }
 
-    @Test
-    void readIsCompleteAlthoughLoadingOnePartitionEvictsRowsOfAnother() {
-        cluster = new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("second", "first"), true);
-        ScanReader reader = cluster.openReader();
-        List<Row> rows = pushRowsBeyondTheMemoryLimit();
-        cluster.world.getProcess("reader").getDisk().setCongested(true);
+@Test
+void readKeepsSpilledRowsThatAreEvictedBeforeItDecodesThem() {
+ ScanReader reader = cluster.openReader();
+ List<Row> rows = pushRowsBeyondTheMemoryLimit();
+ InputRows step = reader.read(0, rows.size(), BOTH_STREAMS, true, false, 100_000).resultNow();
 
-        InputRows step =
-                reader.read(0, rows.size(), BOTH_STREAMS, true, false, 100_000).resultNow();
+ cluster.world.runFor(31 * SECOND);
 
-        assertThat(InputCluster.listRows(step).size()).isEqualTo(rows.size());
-    }
+ assertThat(cluster.service.getStatistics().spilledBytes()).isZero();
+ assertThat(InputCluster.listRows(step)).isEqualTo(rows);
+}
 
     /** Returns the rows, whose times are their indexes. */
     private List<Row> pushRowsBeyondTheMemoryLimit() {
