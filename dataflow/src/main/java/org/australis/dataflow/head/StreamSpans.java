@@ -97,11 +97,13 @@ final class StreamSpans {
     }
 
     boolean overlapsSpan(long from, long to) {
- Map.Entry<Long, BitSet> last = streamsByStart.lowerEntry(to);
- return from < to && last != null && (last.getKey() > from || !last.getValue().isEmpty());
-}
+        Map.Entry<Long, BitSet> last = streamsByStart.lowerEntry(to);
+        return from < to
+                && last != null
+                && (last.getKey() > from || !last.getValue().isEmpty());
+    }
 
-/** Returns whether one run has all of {@code streams} throughout {@code [from, to)}. */
+    /** Returns whether one run has all of {@code streams} throughout {@code [from, to)}. */
     boolean hasRunWith(BitSet streams, long from, long to) {
         Map.Entry<Long, BitSet> run = streamsByStart.lowerEntry(to);
         return run != null && run.getKey() <= from && StreamSets.isSubset(streams, run.getValue());

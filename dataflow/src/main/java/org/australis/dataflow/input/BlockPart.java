@@ -18,7 +18,8 @@ record BlockPart(
     }
 
     /** Any thread may call it. */
-    Batch decodeRows() {EncodedRows rows = block.getRows();
+    Batch decodeRows() {
+        EncodedRows rows = block.getRows();
         Batch blockRows = block.decodeRows();
         Batch slice = from <= rows.firstRowTime() && to >= rows.rowsEnd() ? blockRows : blockRows.slice(from, to);
         return streams == null

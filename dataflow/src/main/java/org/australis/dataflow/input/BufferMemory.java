@@ -9,9 +9,7 @@ import java.util.Set;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.input.wire.EncodedRows;
-import org.australis.engine.sharing.WeakValue;
 
 /**
  * Bounds the encoded rows in all of a node's buffers by a twelfth of the heap, and half as much {@link SpillMemory} as heap. Recent rows
@@ -39,18 +37,22 @@ final class BufferMemory {
         void evictBlock(RowBlock block);
     }
 
-    
-
     private record Allocation(Owner owner, long creationNanos) {}
 
     /** Blocks whose payloads are in memory, oldest first. */
     private static final class Pool {
         private final SequencedMap<RowBlock, Long> sizesByBlock = new LinkedHashMap<>();
-private long byteCount;
+        private long byteCount;
 
-void addBlock(RowBlock block) {long size = block.getRows().estimateBufferedBytes(); sizesByBlock.put(block, size); byteCount += size;}
+        void addBlock(RowBlock block) {
+            long size = block.getRows().estimateBufferedBytes();
+            sizesByBlock.put(block, size);
+            byteCount += size;
+        }
 
-void removeBlock(RowBlock block) {byteCount -= Objects.requireNonNullElse(sizesByBlock.remove(block), 0L);}
+        void removeBlock(RowBlock block) {
+            byteCount -= Objects.requireNonNullElse(sizesByBlock.remove(block), 0L);
+        }
     }
 
     private final Map<RowBlock, Allocation> allocations = new LinkedHashMap<>();
@@ -92,15 +94,14 @@ void removeBlock(RowBlock block) {byteCount -= Objects.requireNonNullElse(sizesB
         (source == Source.BACKLOG_FETCH ? backlogPool : recentPool).addBlock(block);
     }
 
-
-
     /** Accounts for a block that its owner has removed. */
     void releaseBlock(RowBlock block) {
         allocations.remove(block);
-        
+
         recentPool.removeBlock(block);
         backlogPool.removeBlock(block);
-        spilledBlocks.remove(block); block.releaseMemory(spillMemory);
+        spilledBlocks.remove(block);
+        block.releaseMemory(spillMemory);
     }
 
     void evictExpiredBlocks() {
@@ -148,7 +149,8 @@ void removeBlock(RowBlock block) {byteCount -= Objects.requireNonNullElse(sizesB
                 return false;
             }
         }
-        spilledBlocks.add(block); pool.removeBlock(block);
+        spilledBlocks.add(block);
+        pool.removeBlock(block);
         return true;
     }
 

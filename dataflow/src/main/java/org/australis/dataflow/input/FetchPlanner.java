@@ -57,8 +57,13 @@ final class FetchPlanner {
     /** Returns the unfinished reads that start in {@code [from, to)}. */
     List<PartitionRead> listWaitingReads(long from, long to) {
         List<PartitionRead> reads = new ArrayList<>();
-for (WaitingRead waiting : waitingReads) {long start = waiting.read().span().from(); if (start >= from && start < to && !waiting.read().result().isDone()) {reads.add(waiting.read());}}
-return reads;
+        for (WaitingRead waiting : waitingReads) {
+            long start = waiting.read().span().from();
+            if (start >= from && start < to && !waiting.read().result().isDone()) {
+                reads.add(waiting.read());
+            }
+        }
+        return reads;
     }
 
     void startFetches(InputDemand demand, long maxBytes) {

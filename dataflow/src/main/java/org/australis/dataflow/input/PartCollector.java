@@ -9,7 +9,7 @@ import org.australis.ingest.state.StreamSpan;
 
 /** Collects the parts of blocks that one read returns, and their provenance. */
 final class PartCollector {
-    
+
     private final BitSet rejectedStreams;
     private final RowDecoder decoder = new RowDecoder();
     private final Map<InputSession, BitSet> unvouchedStreams = new HashMap<>();
@@ -17,8 +17,8 @@ final class PartCollector {
     private boolean hasOrphanedRows;
 
     /** The scan's own condition rejects the rows of {@code rejectedStreams}, so they need not be removed. */
-    PartCollector( BitSet rejectedStreams) {
-        
+    PartCollector(BitSet rejectedStreams) {
+
         this.rejectedStreams = rejectedStreams;
     }
 
@@ -44,7 +44,8 @@ final class PartCollector {
         boolean needsFilter = !block.hasOnlyStreams(span.streams())
                 && !block.hasOnlyStreams(BitSets.uniteSets(span.streams(), rejectedStreams));
         BlockPart part = new BlockPart(block, from, to, needsFilter ? span.streams() : null);
-        block.recordRead(); decoder.addPart(part);
+        block.recordRead();
+        decoder.addPart(part);
         rowCount += part.estimateRowCount();
     }
 

@@ -1,6 +1,5 @@
 package org.australis.dataflow.input;
 
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.engine.sharing.WeakBatch;
 import org.australis.engine.sharing.WeakValue;
 import org.australis.ingest.state.StreamSpan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All selected rows of some streams in a span, as one member sent them.
@@ -39,8 +39,8 @@ final class RowBlock {
     private final StreamSpan span;
     private final boolean hasUnlistedStreams;
     private volatile EncodedRows rows;
-private SpillMemory.@Nullable Location location;
-private boolean isRead;
+    private SpillMemory.@Nullable Location location;
+    private boolean isRead;
     private State state;
 
     /** {@code memberSpan} has the stream indexes of the session's member. */
@@ -90,10 +90,14 @@ private boolean isRead;
         return rows;
     }
 
-/** Any thread may call it after {@link #recordRead}, even once the block has left its buffer. */
-Batch decodeRows() {return decodedRows.getOrCompute(() -> loadRows().decodeBatch());}
+    /** Any thread may call it after {@link #recordRead}, even once the block has left its buffer. */
+    Batch decodeRows() {
+        return decodedRows.getOrCompute(() -> loadRows().decodeBatch());
+    }
 
-void recordRead() {isRead = true;}
+    void recordRead() {
+        isRead = true;
+    }
 
     /** Returns the batch of {@code parts}, which begin in this block. Only the event loop may call it. */
     WeakBatch getSharedBatch(List<BlockPart> parts) {
@@ -103,21 +107,25 @@ void recordRead() {isRead = true;}
         return batchesByParts.computeIfAbsent(parts, _ -> new WeakBatch());
     }
 
+    synchronized boolean trySpillPayload(SpillMemory memory) {
+        location = memory.tryWritePayload(rows.payload());
+        rows = location == null ? rows : rows.withPayload(ChunkedBytes.EMPTY);
+        return location != null;
+    }
 
+    /** Frees its pages, and its references to other blocks. A step that has yet to decode it finds the payload in the heap. */
+    synchronized void releaseMemory(SpillMemory memory) {
+        batchesByParts.clear();
+        if (location != null) {
+            rows = isRead ? loadRows() : rows;
+            memory.releasePayload(location);
+            location = null;
+        }
+    }
 
-synchronized boolean trySpillPayload(SpillMemory memory) {
- location = memory.tryWritePayload(rows.payload());
- rows = location == null ? rows : rows.withPayload(ChunkedBytes.EMPTY);
- return location != null;
-}
-
-/** Frees its pages, and its references to other blocks. A step that has yet to decode it finds the payload in the heap. */
-synchronized void releaseMemory(SpillMemory memory) {
- batchesByParts.clear();
- if (location != null) {rows = isRead ? loadRows() : rows; memory.releasePayload(location); location = null;}
-}
-
-private synchronized EncodedRows loadRows() {return location == null ? rows : rows.withPayload(location.readPayload());}
+    private synchronized EncodedRows loadRows() {
+        return location == null ? rows : rows.withPayload(location.readPayload());
+    }
 
     /** Returns whether every row belongs to one of {@code streams}. */
     boolean hasOnlyStreams(BitSet streams) {

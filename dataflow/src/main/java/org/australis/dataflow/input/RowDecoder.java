@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
-import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.engine.sharing.WeakBatch;
 
 /**
@@ -17,9 +16,12 @@ final class RowDecoder implements Supplier<List<Batch>> {
 
     private static final int MAX_ROW_COUNT = 1 << 15;
 
-    private record SharedBatch(List<BlockPart> parts,  WeakBatch batch) {
+    private record SharedBatch(List<BlockPart> parts, WeakBatch batch) {
         Batch decodeParts() {
-            List<Batch> batches = new ArrayList<>(parts.size()); for (BlockPart part : parts) {batches.add(part.decodeRows());}
+            List<Batch> batches = new ArrayList<>(parts.size());
+            for (BlockPart part : parts) {
+                batches.add(part.decodeRows());
+            }
             RowBlock block = parts.getFirst().block();
             return block.getVersion()
                     .selection()
@@ -30,10 +32,9 @@ final class RowDecoder implements Supplier<List<Batch>> {
 
     private final List<SharedBatch> batches = new ArrayList<>();
     private List<BlockPart> parts = new ArrayList<>();
-    
+
     private long rowCount;
 
-    
     void addPart(BlockPart part) {
         if (!parts.isEmpty()
                 && (rowCount + part.estimateRowCount() > MAX_ROW_COUNT
@@ -42,7 +43,7 @@ final class RowDecoder implements Supplier<List<Batch>> {
             endBatch();
         }
         parts.add(part);
-        
+
         rowCount += part.estimateRowCount();
     }
 
@@ -54,10 +55,9 @@ final class RowDecoder implements Supplier<List<Batch>> {
 
     void endBatch() {
         if (!parts.isEmpty()) {
-            batches.add(
-                    new SharedBatch(parts, parts.getFirst().block().getSharedBatch(parts)));
+            batches.add(new SharedBatch(parts, parts.getFirst().block().getSharedBatch(parts)));
             parts = new ArrayList<>();
-            
+
             rowCount = 0;
         }
     }

@@ -83,7 +83,7 @@ final class ScanRead {
     }
 
     private InputRows collectRows(long to) {
-        PartCollector collector = new PartCollector( group.getRejectedStreams());
+        PartCollector collector = new PartCollector(group.getRejectedStreams());
         for (PartitionRead read : partitionReads) {
             collector.addPartition(read.input()
                     .getBuffer()

@@ -1,10 +1,9 @@
 package org.australis.dataflow.input;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.australis.core.wire.ChunkedBytes;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +17,17 @@ final class SpillMemory {
 
     /** A stored payload. */
     record Location(List<ByteBuffer> slabs, int[] pages, int length) {
-/** Any thread may call it until the payload is released. */
-ChunkedBytes readPayload() {
- byte[] bytes = new byte[length];
- for (int offset = 0; offset < length; offset += PAGE_BYTES) {
-  int page = pages[offset / PAGE_BYTES];
-  slabs.get(page / PAGES_PER_SLAB).get(page % PAGES_PER_SLAB * PAGE_BYTES, bytes, offset, Math.min(PAGE_BYTES, length - offset));
- }
- return ChunkedBytes.wrapArray(bytes);
-}}
+        /** Any thread may call it until the payload is released. */
+        ChunkedBytes readPayload() {
+            byte[] bytes = new byte[length];
+            for (int offset = 0; offset < length; offset += PAGE_BYTES) {
+                int page = pages[offset / PAGE_BYTES];
+                slabs.get(page / PAGES_PER_SLAB)
+                        .get(page % PAGES_PER_SLAB * PAGE_BYTES, bytes, offset, Math.min(PAGE_BYTES, length - offset));
+            }
+            return ChunkedBytes.wrapArray(bytes);
+        }
+    }
 
     private final long maxPageCount;
     private final List<ByteBuffer> slabs = new CopyOnWriteArrayList<>();
@@ -63,8 +64,6 @@ ChunkedBytes readPayload() {
         }
         return new Location(slabs, pages, payload.getSize());
     }
-
-
 
     void releasePayload(Location location) {
         freePages.addElements(freePages.size(), location.pages());

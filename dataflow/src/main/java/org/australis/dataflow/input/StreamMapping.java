@@ -1,7 +1,9 @@
 package org.australis.dataflow.input;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.TableEntry;
@@ -12,8 +14,10 @@ import org.australis.core.selection.Selection;
 import org.australis.ingest.store.StreamColumns;
 import org.jspecify.annotations.Nullable;
 
-/** Relates the stream indexes of a member's log to those of the catalog. It is immutable, and any thread may use it. */
+/** Relates the stream indexes of a member's log to those of the catalog. Any thread may use it. */
 final class StreamMapping {
+    private static final int MAX_TRANSLATION_COUNT = 16;
+
     private final TableStreams table;
     private final List<TableEntry.Stream> memberStreams;
     private final int[] tableIndexes;
@@ -21,12 +25,22 @@ final class StreamMapping {
     /** The member indexes whose catalog index does not follow that of their predecessor. */
     private final BitSet runStarts = new BitSet();
 
+    /** Most messages name the same streams, and then share one set. */
+    private final Map<BitSet, BitSet> translations = new HashMap<>();
+
     private @Nullable StreamColumns columns;
 
     StreamMapping(TableStreams table, List<TableEntry.Stream> memberStreams) {
         this.table = table;
-        this.memberStreams = memberStreams;
+
         tableIndexes = memberStreams.stream().mapToInt(table::findIndex).toArray();
+        // A node has hundreds of sessions, which share the catalog's instances.
+        this.memberStreams = IntStream.range(0, tableIndexes.length)
+                .mapToObj(index -> tableIndexes[index] >= 0
+                                && table.getStreams().get(tableIndexes[index]).equals(memberStreams.get(index))
+                        ? table.getStreams().get(tableIndexes[index])
+                        : memberStreams.get(index))
+                .toList();
         for (int index = 1; index < tableIndexes.length; index++) {
             runStarts.set(index, tableIndexes[index - 1] < 0 || tableIndexes[index] != tableIndexes[index - 1] + 1);
         }
@@ -52,7 +66,14 @@ final class StreamMapping {
     }
 
     /** Omits the streams that this node's catalog does not list yet. */
-    BitSet toTableIndexes(BitSet memberIndexes) {
+    synchronized BitSet toTableIndexes(BitSet memberIndexes) {
+        if (translations.size() > MAX_TRANSLATION_COUNT) {
+            translations.clear();
+        }
+        return translations.computeIfAbsent(memberIndexes, this::translateIndexes);
+    }
+
+    private BitSet translateIndexes(BitSet memberIndexes) {
         BitSet result = new BitSet();
         for (int first = memberIndexes.nextSetBit(0), end; first >= 0; first = memberIndexes.nextSetBit(end)) {
             end = Math.min(memberIndexes.nextClearBit(first), runStarts.nextSetBit(first + 1));

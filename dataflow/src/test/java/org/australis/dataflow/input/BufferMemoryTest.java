@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class BufferMemoryTest {
     private static final BitSet BOTH_STREAMS = createSet(0, 1);
 
-    private final InputCluster cluster = new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("home", "home"), true);
+    private final InputCluster cluster =
+            new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("home", "home"), true);
 
     @Test
     void replayStaysWithinATwelfthOfTheHeapWhileAnotherReaderStandsStill() {
@@ -72,17 +73,18 @@ class BufferMemoryTest {
         assertThat(cluster.world.getTime()).isLessThan(34 * SECOND);
     }
 
-@Test
-void readKeepsSpilledRowsThatAreEvictedBeforeItDecodesThem() {
- ScanReader reader = cluster.openReader();
- List<Row> rows = pushRowsBeyondTheMemoryLimit();
- InputRows step = reader.read(0, rows.size(), BOTH_STREAMS, true, false, 100_000).resultNow();
+    @Test
+    void readKeepsSpilledRowsThatAreEvictedBeforeItDecodesThem() {
+        ScanReader reader = cluster.openReader();
+        List<Row> rows = pushRowsBeyondTheMemoryLimit();
+        InputRows step =
+                reader.read(0, rows.size(), BOTH_STREAMS, true, false, 100_000).resultNow();
 
- cluster.world.runFor(31 * SECOND);
+        cluster.world.runFor(31 * SECOND);
 
- assertThat(cluster.service.getStatistics().spilledBytes()).isZero();
- assertThat(InputCluster.listRows(step)).isEqualTo(rows);
-}
+        assertThat(cluster.service.getStatistics().spilledBytes()).isZero();
+        assertThat(InputCluster.listRows(step)).isEqualTo(rows);
+    }
 
     /** Returns the rows, whose times are their indexes. */
     private List<Row> pushRowsBeyondTheMemoryLimit() {

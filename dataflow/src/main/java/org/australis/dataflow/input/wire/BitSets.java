@@ -27,6 +27,9 @@ public final class BitSets {
     }
 
     public static boolean isSubset(BitSet subset, BitSet set) {
+        if (subset.equals(set)) {
+            return true;
+        }
         for (int index = subset.nextSetBit(0); index >= 0; index = subset.nextSetBit(set.nextClearBit(index))) {
             if (!set.get(index)) {
                 return false;
