@@ -1,5 +1,7 @@
 # A model of lanes across stages
 
+The protocol that was built is [another](lane-trees.md), and the model has been deleted.
+
 ## Problem
 
 Queries of several fragments are to run on heads too: the head decides what is absent, and each later stage is a function of lane and span.
