@@ -65,20 +65,19 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
 
     /** Returns the rows whose result time is in {@code [from, to)}, in their present order. */
     public Batch slice(long from, long to) {
-        int count = 0;
-        for (int row = 0; row < rowCount; row++) {
-            count += times[row] >= from && times[row] < to ? 1 : 0;
-        }
-        if (count == rowCount) {
-            return this;
-        }
-        int[] rows = new int[count];
-        for (int row = 0, index = 0; index < count; row++) {
-            if (times[row] >= from && times[row] < to) {
-                rows[index++] = row;
-            }
-        }
-        return count == 0 ? EMPTY : gather(rows, count);
+        long[] values = times;
+int end = rowCount;
+int count = 0;
+while (count < end && values[count] >= from && values[count] < to) { count++; }
+int nextRow = count;
+while (nextRow < end && (values[nextRow] < from || values[nextRow] >= to)) { nextRow++; }
+if (nextRow == end) { return count == 0 && end > 0 ? EMPTY : copyRange(0, count); }
+int[] rows = new int[count + end - nextRow];
+for (int row = 0; row < count; row++) { rows[row] = row; }
+for (int row = nextRow; row < end; row++) {
+if (values[row] >= from && values[row] < to) { rows[count++] = row; }
+}
+return gather(rows, count);
     }
 
     /** Returns the rows {@code [first, end)}, which is this batch if those are all its rows. */
@@ -86,10 +85,9 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
         if (end - first == rowCount) {
             return this;
         }
-        BatchBuilder builder = new BatchBuilder(this, end - first);
-        builder.appendRange(this, first, end - first);
-        int timeColumn = findTimeColumn();
-        return timeColumn >= 0 ? builder.buildWithTimeColumn(timeColumn) : builder.build();
+        BatchBuilder builder = new BatchBuilder(this, end - first, findTimeColumn());
+builder.appendRange(this, first, end - first);
+return builder.build();
     }
 
     /** Returns the end of the longest range from row {@code first} that has at most {@code maxBytes}, or else one row. */
@@ -123,8 +121,9 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
     public static Batch concatenate(Iterable<Batch> batches) {
         Batch last = EMPTY;
         int rowCount = 0;
-        int[] dataBytes = IntArrays.EMPTY_ARRAY;
-        for (Batch batch : batches) {
+        int timeColumn = -1;
+int[] dataBytes = IntArrays.EMPTY_ARRAY; for (Batch batch : batches) {
+if (!batch.isEmpty()) { timeColumn = rowCount == 0 || batch.findTimeColumn() == timeColumn ? batch.findTimeColumn() : -1; }
             rowCount = Math.addExact(rowCount, batch.rowCount);
             last = batch.isEmpty() ? last : batch;
             for (int index = 0; !batch.isEmpty() && index < batch.columns.length; index++) {
@@ -137,15 +136,13 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
         if (rowCount == last.rowCount) {
             return last;
         }
-        int timeColumn = last.findTimeColumn();
-        BatchBuilder builder = new BatchBuilder(last, rowCount);
+        BatchBuilder builder = new BatchBuilder(last, rowCount, timeColumn);
         for (int index = 0; index < dataBytes.length; index++) {
             builder.getColumn(index).reserveData(dataBytes[index]);
         }
         for (Batch batch : batches) {
             builder.appendRange(batch, 0, batch.rowCount);
-            timeColumn = batch.isEmpty() || batch.findTimeColumn() == timeColumn ? timeColumn : -1;
-        }
-        return timeColumn >= 0 ? builder.buildWithTimeColumn(timeColumn) : builder.build();
+            }
+return builder.build();
     }
 }

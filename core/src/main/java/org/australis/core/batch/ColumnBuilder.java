@@ -1,5 +1,8 @@
 package org.australis.core.batch;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.australis.core.schema.PhysicalType;
@@ -12,9 +15,9 @@ public final class ColumnBuilder {
     private final PhysicalType type;
     private int size;
     private int capacity;
-    private int[] ints = {};
-    private long[] longs = {};
-    private double[] doubles = {};
+    private int[] ints = IntArrays.EMPTY_ARRAY;
+    private long[] longs = LongArrays.EMPTY_ARRAY;
+    private double[] doubles = DoubleArrays.EMPTY_ARRAY;
     private int[] offsets = {0};
     private byte[] data = {};
     private boolean @Nullable [] nulls;

@@ -21,11 +21,16 @@ public final class DividedBatchCodec {
     /** No undivided batch begins with this row count. */
     private static final long DIVISION_MARKER = BatchCodec.MAX_ROW_COUNT + 1L;
 
-    private DividedBatchCodec() {}
+    /** The largest batch that is encoded in a reused buffer, and so allocates only its exact size. */
+private static final int MAX_BUFFERED_BYTES = 192 << 10;
+
+private static final ThreadLocal<WireWriter> THREAD_WRITERS = ThreadLocal.withInitial(WireWriter::new);
+
+private DividedBatchCodec() {}
 
     public static ChunkedBytes encodeCompactly(Batch batch) {
-        WireWriter writer = WireWriter.createChunked(
-                Math.toIntExact(batch.estimateBytes() / 2 + 16L * (batch.columns().length + 2)));
+        WireWriter writer = batch.estimateBytes() <= MAX_BUFFERED_BYTES ? THREAD_WRITERS.get() : WireWriter.createChunked(ChunkedBytes.CHUNK_BYTES);
+writer.clear();
         writeParts(writer, batch, true);
         return writer.isContiguous() ? ChunkedBytes.wrapArray(writer.toByteArray()) : writer.toChunks();
     }

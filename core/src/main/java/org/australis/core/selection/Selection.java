@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Selection(@Nullable List<String> streams, List<Integer> columns, RangeFilter filter) {
     private static final int FORMAT_VERSION = 1;
+
+/** Batches of up to this many rows share their placeholders. */
+private static final int SHARED_PLACEHOLDER_LENGTH = 1 << 15;
+
+private static final Map<PhysicalType, Column> SHARED_PLACEHOLDERS = new ConcurrentHashMap<>();
 
     public Selection {
         streams = streams == null ? null : streams.stream().distinct().sorted().toList();
@@ -118,7 +124,8 @@ public record Selection(@Nullable List<String> streams, List<Integer> columns, R
         if (selected.isEmpty() || columns.size() == schema.size()) {
             return selected;
         }
-        Map<PhysicalType, Column> placeholders = new EnumMap<>(PhysicalType.class);
+        int length = Math.max(selected.rowCount(), SHARED_PLACEHOLDER_LENGTH);
+Map<PhysicalType, Column> placeholders = length == SHARED_PLACEHOLDER_LENGTH ? SHARED_PLACEHOLDERS : new EnumMap<>(PhysicalType.class);
         Column[] result = new Column[schema.size()];
         int nextIndex = 0;
         for (int column = 0; column < result.length; column++) {
@@ -126,7 +133,7 @@ public record Selection(@Nullable List<String> streams, List<Integer> columns, R
                     ? selected.getColumn(nextIndex++)
                     : placeholders.computeIfAbsent(
                             schema.getType(column).physicalType(),
-                            type -> createPlaceholder(type, selected.rowCount()));
+                            type -> createPlaceholder(type, length));
         }
         return new Batch(selected.rowCount(), selected.times(), result);
     }

@@ -125,7 +125,11 @@ public final class WireWriter {
     /** Writes the same as {@link #writeBytes}. */
     public void writeChunks(ChunkedBytes bytes) {
         writeVarLong(bytes.getSize());
-        if (sealedParts == null || bytes.getSize() < ChunkedBytes.CHUNK_BYTES) {
+        if (bytes.getSize() < ChunkedBytes.CHUNK_BYTES) { bytes.forEachChunk(this::writeRaw); } else { writeShared(bytes); } }
+
+/** Writes bytes without a length. A chunked writer refers to their arrays instead of copying them. */
+public void writeShared(ChunkedBytes bytes) {
+if (sealedParts == null) {
             bytes.forEachChunk(this::writeRaw);
         } else {
             sealBuffer(sealedParts, DEFAULT_CAPACITY);

@@ -20,7 +20,12 @@ final class FrameWriter {
     private static final int ACKNOWLEDGEMENTS_PER_CREDIT = 16;
     private static final int MAX_RETAINED_BYTES = 64 << 10;
 
-    private final SessionMessenger messenger;
+    private static final int MAX_SPARE_BODY_COUNT = 4;
+
+/** The buffers over {@link #MAX_RETAINED_BYTES} that no link of a thread uses at present. */
+private static final ThreadLocal<ArrayDeque<WireWriter>> SPARE_BODIES = ThreadLocal.withInitial(ArrayDeque::new);
+
+private final SessionMessenger messenger;
     private final PeerClock peerClock;
     private final int maxBodyBytes;
     private final boolean crossesRegions;
@@ -92,10 +97,10 @@ final class FrameWriter {
         unacknowledgedFrames.add(frame);
         bytesInFlight += body.size();
         bytesToAcknowledge = 0;
-        if (body.array().length > MAX_RETAINED_BYTES) {
-            body = new WireWriter();
-        }
         body.clear();
+if (body.array().length > MAX_RETAINED_BYTES) {
+if (SPARE_BODIES.get().size() < MAX_SPARE_BODY_COUNT) { SPARE_BODIES.get().push(body); }
+body = new WireWriter(); }
         transmitFrame(path, FrameType.DATA, path.nextSequence++, frame);
         lastSendTime = lastHeaderTime;
     }
@@ -189,6 +194,12 @@ final class FrameWriter {
         if (body.size() > 0 && body.size() + payloadBytes > maxBodyBytes) {
             sendFrame();
         }
-        body.writeVarLong(type.createTag(sessionId));
+        int requiredBytes = body.size() + payloadBytes;
+if (requiredBytes > Math.max(body.array().length, MAX_RETAINED_BYTES / 8) && !SPARE_BODIES.get().isEmpty()) {
+WireWriter spare = SPARE_BODIES.get().pop();
+spare.writeRaw(body.array(), 0, body.size());
+body = spare;
+}
+body.writeVarLong(type.createTag(sessionId));
     }
 }
