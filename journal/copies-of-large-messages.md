@@ -31,3 +31,18 @@ A first test counted the bytes that a call allocates. That was the wrong measure
 ## What remains
 
 The budgets of a node are still separate, and add up to more than its heap (K23).
+
+## Buffers of ordinary messages
+
+In a healthy run on 36 nodes, the batch and wire classes and the feeds took 1.3 cores and allocated 1.3 GB/s. The MB/s below are from that storm's profile before the
+change, and the bytes per input row from a throwaway loop over Sky Watch batches with C1. No storm has measured the changes by themselves.
+
+| Allocation | MB/s | Change | Bytes per row |
+|---|---|---|---|
+| `FrameWriter` regrew its body for each frame over 64 KiB | 190 | Four spare buffers per thread | |
+| `Link` copied each part of a message into a growing array | 90 | A part that fills most of its frame is shared | |
+| `encodeCompactly` guessed a size, grew and copied | 140 | A reused buffer for small batches | 31 to 15 |
+| Placeholders of unselected columns | 30 to 140 | Shared arrays of zeros | 6 to 0 |
+| `Batch.concatenate` built the times twice | 35 | Once | 69 to 61 |
+
+The loops were left: with C1, encoding takes about 6 ns per value and decoding 4. A loop per column type would save perhaps a fifth of that.

@@ -66,18 +66,28 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
     /** Returns the rows whose result time is in {@code [from, to)}, in their present order. */
     public Batch slice(long from, long to) {
         long[] values = times;
-int end = rowCount;
-int count = 0;
-while (count < end && values[count] >= from && values[count] < to) { count++; }
-int nextRow = count;
-while (nextRow < end && (values[nextRow] < from || values[nextRow] >= to)) { nextRow++; }
-if (nextRow == end) { return count == 0 && end > 0 ? EMPTY : copyRange(0, count); }
-int[] rows = new int[count + end - nextRow];
-for (int row = 0; row < count; row++) { rows[row] = row; }
-for (int row = nextRow; row < end; row++) {
-if (values[row] >= from && values[row] < to) { rows[count++] = row; }
-}
-return gather(rows, count);
+        int end = rowCount;
+        int count = 0;
+        while (count < end && values[count] >= from && values[count] < to) {
+            count++;
+        }
+        int nextRow = count;
+        while (nextRow < end && (values[nextRow] < from || values[nextRow] >= to)) {
+            nextRow++;
+        }
+        if (nextRow == end) {
+            return count == 0 && end > 0 ? EMPTY : copyRange(0, count);
+        }
+        int[] rows = new int[count + end - nextRow];
+        for (int row = 0; row < count; row++) {
+            rows[row] = row;
+        }
+        for (int row = nextRow; row < end; row++) {
+            if (values[row] >= from && values[row] < to) {
+                rows[count++] = row;
+            }
+        }
+        return gather(rows, count);
     }
 
     /** Returns the rows {@code [first, end)}, which is this batch if those are all its rows. */
@@ -86,8 +96,8 @@ return gather(rows, count);
             return this;
         }
         BatchBuilder builder = new BatchBuilder(this, end - first, findTimeColumn());
-builder.appendRange(this, first, end - first);
-return builder.build();
+        builder.appendRange(this, first, end - first);
+        return builder.build();
     }
 
     /** Returns the end of the longest range from row {@code first} that has at most {@code maxBytes}, or else one row. */
@@ -122,8 +132,11 @@ return builder.build();
         Batch last = EMPTY;
         int rowCount = 0;
         int timeColumn = -1;
-int[] dataBytes = IntArrays.EMPTY_ARRAY; for (Batch batch : batches) {
-if (!batch.isEmpty()) { timeColumn = rowCount == 0 || batch.findTimeColumn() == timeColumn ? batch.findTimeColumn() : -1; }
+        int[] dataBytes = IntArrays.EMPTY_ARRAY;
+        for (Batch batch : batches) {
+            if (!batch.isEmpty()) {
+                timeColumn = rowCount == 0 || batch.findTimeColumn() == timeColumn ? batch.findTimeColumn() : -1;
+            }
             rowCount = Math.addExact(rowCount, batch.rowCount);
             last = batch.isEmpty() ? last : batch;
             for (int index = 0; !batch.isEmpty() && index < batch.columns.length; index++) {
@@ -142,7 +155,7 @@ if (!batch.isEmpty()) { timeColumn = rowCount == 0 || batch.findTimeColumn() == 
         }
         for (Batch batch : batches) {
             builder.appendRange(batch, 0, batch.rowCount);
-            }
-return builder.build();
+        }
+        return builder.build();
     }
 }

@@ -8,24 +8,27 @@ import org.australis.core.schema.Schema;
 public final class BatchBuilder {
     private final ColumnBuilder[] columns;
     private final ColumnBuilder times;
-private final boolean hasTimeColumn;
+    private final boolean hasTimeColumn;
 
     public BatchBuilder(Schema schema, int initialCapacity) {
         columns = new ColumnBuilder[schema.size()];
         Arrays.setAll(columns, index -> new ColumnBuilder(schema.getType(index).physicalType(), initialCapacity));
-hasTimeColumn = false;
-times = new ColumnBuilder(PhysicalType.LONG, initialCapacity);
+        hasTimeColumn = false;
+        times = new ColumnBuilder(PhysicalType.LONG, initialCapacity);
     }
 
     /** Creates an empty builder with the column types of {@code template}. */
-    public BatchBuilder(Batch template, int initialCapacity) { this(template, initialCapacity, -1); }
+    public BatchBuilder(Batch template, int initialCapacity) {
+        this(template, initialCapacity, -1);
+    }
 
-/** Unless {@code timeColumn} is -1, that column holds the times, and rows may be added only by {@link #appendRange}. */
-BatchBuilder(Batch template, int initialCapacity, int timeColumn) {
-columns = new ColumnBuilder[template.columns().length];
-Arrays.setAll(columns, index -> new ColumnBuilder(template.getColumn(index).physicalType(), initialCapacity));
-hasTimeColumn = timeColumn >= 0;
-times = hasTimeColumn ? columns[timeColumn] : new ColumnBuilder(PhysicalType.LONG, initialCapacity);
+    /** Unless {@code timeColumn} is -1, that column holds the times, and rows may be added only by {@link #appendRange}. */
+    BatchBuilder(Batch template, int initialCapacity, int timeColumn) {
+        columns = new ColumnBuilder[template.columns().length];
+        Arrays.setAll(
+                columns, index -> new ColumnBuilder(template.getColumn(index).physicalType(), initialCapacity));
+        hasTimeColumn = timeColumn >= 0;
+        times = hasTimeColumn ? columns[timeColumn] : new ColumnBuilder(PhysicalType.LONG, initialCapacity);
     }
 
     public int rowCount() {
@@ -54,7 +57,9 @@ times = hasTimeColumn ? columns[timeColumn] : new ColumnBuilder(PhysicalType.LON
         for (int index = 0; index < columns.length; index++) {
             columns[index].appendRange(source.getColumn(index), firstRow, count);
         }
-        if (!hasTimeColumn) { times.appendRange(new Column.Longs(source.times(), null), firstRow, count); }
+        if (!hasTimeColumn) {
+            times.appendRange(new Column.Longs(source.times(), null), firstRow, count);
+        }
     }
 
     public Batch build() {

@@ -22,15 +22,17 @@ public final class DividedBatchCodec {
     private static final long DIVISION_MARKER = BatchCodec.MAX_ROW_COUNT + 1L;
 
     /** The largest batch that is encoded in a reused buffer, and so allocates only its exact size. */
-private static final int MAX_BUFFERED_BYTES = 192 << 10;
+    private static final int MAX_BUFFERED_BYTES = 192 << 10;
 
-private static final ThreadLocal<WireWriter> THREAD_WRITERS = ThreadLocal.withInitial(WireWriter::new);
+    private static final ThreadLocal<WireWriter> THREAD_WRITERS = ThreadLocal.withInitial(WireWriter::new);
 
-private DividedBatchCodec() {}
+    private DividedBatchCodec() {}
 
     public static ChunkedBytes encodeCompactly(Batch batch) {
-        WireWriter writer = batch.estimateBytes() <= MAX_BUFFERED_BYTES ? THREAD_WRITERS.get() : WireWriter.createChunked(ChunkedBytes.CHUNK_BYTES);
-writer.clear();
+        WireWriter writer = batch.estimateBytes() <= MAX_BUFFERED_BYTES
+                ? THREAD_WRITERS.get()
+                : WireWriter.createChunked(ChunkedBytes.CHUNK_BYTES);
+        writer.clear();
         writeParts(writer, batch, true);
         return writer.isContiguous() ? ChunkedBytes.wrapArray(writer.toByteArray()) : writer.toChunks();
     }

@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 public record Selection(@Nullable List<String> streams, List<Integer> columns, RangeFilter filter) {
     private static final int FORMAT_VERSION = 1;
 
-/** Batches of up to this many rows share their placeholders. */
-private static final int SHARED_PLACEHOLDER_LENGTH = 1 << 15;
+    /** Batches of up to this many rows share their placeholders. */
+    private static final int SHARED_PLACEHOLDER_LENGTH = 1 << 15;
 
-private static final Map<PhysicalType, Column> SHARED_PLACEHOLDERS = new ConcurrentHashMap<>();
+    private static final Map<PhysicalType, Column> SHARED_PLACEHOLDERS = new ConcurrentHashMap<>();
 
     public Selection {
         streams = streams == null ? null : streams.stream().distinct().sorted().toList();
@@ -125,15 +125,15 @@ private static final Map<PhysicalType, Column> SHARED_PLACEHOLDERS = new Concurr
             return selected;
         }
         int length = Math.max(selected.rowCount(), SHARED_PLACEHOLDER_LENGTH);
-Map<PhysicalType, Column> placeholders = length == SHARED_PLACEHOLDER_LENGTH ? SHARED_PLACEHOLDERS : new EnumMap<>(PhysicalType.class);
+        Map<PhysicalType, Column> placeholders =
+                length == SHARED_PLACEHOLDER_LENGTH ? SHARED_PLACEHOLDERS : new EnumMap<>(PhysicalType.class);
         Column[] result = new Column[schema.size()];
         int nextIndex = 0;
         for (int column = 0; column < result.length; column++) {
             result[column] = nextIndex < columns.size() && columns.get(nextIndex) == column
                     ? selected.getColumn(nextIndex++)
                     : placeholders.computeIfAbsent(
-                            schema.getType(column).physicalType(),
-                            type -> createPlaceholder(type, length));
+                            schema.getType(column).physicalType(), type -> createPlaceholder(type, length));
         }
         return new Batch(selected.rowCount(), selected.times(), result);
     }

@@ -125,11 +125,16 @@ public final class WireWriter {
     /** Writes the same as {@link #writeBytes}. */
     public void writeChunks(ChunkedBytes bytes) {
         writeVarLong(bytes.getSize());
-        if (bytes.getSize() < ChunkedBytes.CHUNK_BYTES) { bytes.forEachChunk(this::writeRaw); } else { writeShared(bytes); } }
+        if (bytes.getSize() < ChunkedBytes.CHUNK_BYTES) {
+            bytes.forEachChunk(this::writeRaw);
+        } else {
+            writeShared(bytes);
+        }
+    }
 
-/** Writes bytes without a length. A chunked writer refers to their arrays instead of copying them. */
-public void writeShared(ChunkedBytes bytes) {
-if (sealedParts == null) {
+    /** Writes bytes without a length. A chunked writer refers to their arrays instead of copying them. */
+    public void writeShared(ChunkedBytes bytes) {
+        if (sealedParts == null) {
             bytes.forEachChunk(this::writeRaw);
         } else {
             sealBuffer(sealedParts, DEFAULT_CAPACITY);

@@ -22,10 +22,10 @@ final class FrameWriter {
 
     private static final int MAX_SPARE_BODY_COUNT = 4;
 
-/** The buffers over {@link #MAX_RETAINED_BYTES} that no link of a thread uses at present. */
-private static final ThreadLocal<ArrayDeque<WireWriter>> SPARE_BODIES = ThreadLocal.withInitial(ArrayDeque::new);
+    /** The buffers over {@link #MAX_RETAINED_BYTES} that no link of a thread uses at present. */
+    private static final ThreadLocal<ArrayDeque<WireWriter>> SPARE_BODIES = ThreadLocal.withInitial(ArrayDeque::new);
 
-private final SessionMessenger messenger;
+    private final SessionMessenger messenger;
     private final PeerClock peerClock;
     private final int maxBodyBytes;
     private final boolean crossesRegions;
@@ -98,9 +98,12 @@ private final SessionMessenger messenger;
         bytesInFlight += body.size();
         bytesToAcknowledge = 0;
         body.clear();
-if (body.array().length > MAX_RETAINED_BYTES) {
-if (SPARE_BODIES.get().size() < MAX_SPARE_BODY_COUNT) { SPARE_BODIES.get().push(body); }
-body = new WireWriter(); }
+        if (body.array().length > MAX_RETAINED_BYTES) {
+            if (SPARE_BODIES.get().size() < MAX_SPARE_BODY_COUNT) {
+                SPARE_BODIES.get().push(body);
+            }
+            body = new WireWriter();
+        }
         transmitFrame(path, FrameType.DATA, path.nextSequence++, frame);
         lastSendTime = lastHeaderTime;
     }
@@ -195,11 +198,12 @@ body = new WireWriter(); }
             sendFrame();
         }
         int requiredBytes = body.size() + payloadBytes;
-if (requiredBytes > Math.max(body.array().length, MAX_RETAINED_BYTES / 8) && !SPARE_BODIES.get().isEmpty()) {
-WireWriter spare = SPARE_BODIES.get().pop();
-spare.writeRaw(body.array(), 0, body.size());
-body = spare;
-}
-body.writeVarLong(type.createTag(sessionId));
+        if (requiredBytes > Math.max(body.array().length, MAX_RETAINED_BYTES / 8)
+                && !SPARE_BODIES.get().isEmpty()) {
+            WireWriter spare = SPARE_BODIES.get().pop();
+            spare.writeRaw(body.array(), 0, body.size());
+            body = spare;
+        }
+        body.writeVarLong(type.createTag(sessionId));
     }
 }

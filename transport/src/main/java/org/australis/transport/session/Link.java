@@ -32,7 +32,7 @@ final class Link {
 
     static final int MAX_CLIENT_SESSION_COUNT = 4096;
 
-private static final int MIN_SHARED_PART_BYTES = 4 << 10;
+    private static final int MIN_SHARED_PART_BYTES = 4 << 10;
 
     private final SessionMessenger messenger;
     private final long id;
@@ -477,9 +477,11 @@ private static final int MIN_SHARED_PART_BYTES = 4 << 10;
             throw reader.createError("a chunked message exceeds " + maxBytes + " bytes");
         }
         // A short part must not keep its whole frame in memory.
-if (8L * view.remaining() >= 7L * view.array().length && view.remaining() >= MIN_SHARED_PART_BYTES) {
-message.writeShared(ChunkedBytes.wrapRange(view.array(), view.arrayOffset(), view.remaining()));
-} else { message.writeRaw(view.array(), view.arrayOffset(), view.remaining()); }
+        if (8L * view.remaining() >= 7L * view.array().length && view.remaining() >= MIN_SHARED_PART_BYTES) {
+            message.writeShared(ChunkedBytes.wrapRange(view.array(), view.arrayOffset(), view.remaining()));
+        } else {
+            message.writeRaw(view.array(), view.arrayOffset(), view.remaining());
+        }
         addPartialBytes(view.remaining());
         return message;
     }
