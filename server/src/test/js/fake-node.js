@@ -79,7 +79,17 @@ function createStatus({ isReachable, statusFields }) {
     name: "q",
     blockers: [],
     stages: [{ replicas_by_partition: [["a"]] }],
-    fragments: isReachable ? [{ ...progress, stage: 0, partition: 0, node: "a" }] : [],
+    fragments: isReachable
+      ? [
+          {
+            ...progress,
+            stage: 0,
+            partition: 0,
+            node: "a",
+            cost: { input_row_count: 0, compute_nanos: 0, latency_nanos: null },
+          },
+        ]
+      : [],
     record_reachable: isReachable,
     ...statusFields,
   };

@@ -117,15 +117,31 @@ function createStageTable(query, status) {
                   : createStateLabel(fragment),
               formatLag(inputFrontier, fragment.live_frontier),
               formatLag(inputFrontier, fragment.stable_frontier),
+              fragment.cost.latency_nanos === null ? "" : `${Math.round(fragment.cost.latency_nanos / 1e6)} ms`,
+              `${fragment.cost.input_row_count}`,
+              `${(fragment.cost.compute_nanos / 1e9).toFixed(2)} s`,
               `${Math.ceil(fragment.state_bytes / 1024)} KiB`,
               `${fragment.error_count}`,
             ]
-          : [...cells, createBadge("unreachable"), "", "", "", ""];
+          : [...cells, createBadge("unreachable"), ...Array(7).fill("")];
       }),
     ),
   );
   return createTable(
-    ["Stage", "Partition", "Node", "Budget", "State", "Live lag", "Stable lag", "State size", "Errors"],
+    [
+      "Stage",
+      "Partition",
+      "Node",
+      "Budget",
+      "State",
+      "Live lag",
+      "Stable lag",
+      "Latency",
+      "Input rows",
+      "Compute time",
+      "State size",
+      "Errors",
+    ],
     rows,
   );
 }

@@ -19,6 +19,7 @@ export type Fragment = Progress & {
   stage: number;
   partition: number;
   node: string;
+  cost: { input_row_count: number; compute_nanos: number; latency_nanos: number | null };
   state_bytes: number;
   error_count: number;
   failure?: string;

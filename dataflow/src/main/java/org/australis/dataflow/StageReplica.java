@@ -17,6 +17,7 @@ import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.stage.StageRuntime;
+import org.australis.dataflow.step.CostMeter;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.feed.FeedState;
@@ -33,6 +34,7 @@ final class StageReplica {
     private final Endpoint endpoint;
     private final DeployedQuery query;
     private final FragmentId id;
+    private final CostMeter costMeter;
     private final ReplicaStore store;
     private final ReplicaOutput output;
     private final ReplicaLifecycle lifecycle;
@@ -47,6 +49,7 @@ final class StageReplica {
         this.query = query;
         this.id = id;
         StateLoader loader = new StateLoader(query, id);
+        costMeter = loader.getProgram().costMeter();
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
                 endpoint.storage(),
                 id,
@@ -190,7 +193,8 @@ final class StageReplica {
                         .includesDeliveredOutput(
                                 loggedFrontier, run == null ? loggedFrontier : lifecycle.getStableFrontier()),
                 damageStart != Timestamps.END,
-                status.state() == FeedState.CORRECTING ? correction.estimateCorrection() : null);
+                status.state() == FeedState.CORRECTING ? correction.estimateCorrection() : null,
+                costMeter.getCost());
     }
 
     ReplicaOutput getOutput() {
@@ -299,11 +303,13 @@ final class StageReplica {
 
         @Override
         public void publishStable(EncodedBucket bucket, long originNanos) {
+            costMeter.recordOutput(originNanos, endpoint.monotonicNanos());
             output.publishStable(bucket, originNanos);
         }
 
         @Override
         public void pushTentative(int partition, Segment segment, long originNanos) {
+            costMeter.recordOutput(originNanos, endpoint.monotonicNanos());
             output.getGate(partition).pushTentative(segment, originNanos);
         }
 

@@ -1,5 +1,6 @@
 package org.australis.server;
 
+import java.util.Optional;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -226,6 +227,18 @@ final class NodeMetrics {
                         "Event time up to which there is output.",
                         replicas,
                         status -> toEpochSeconds(status.liveFrontier())),
+                createFragmentCounter("input_rows", "Estimated input rows of the replica's lanes.", replicas, cost ->
+                        (double) cost.inputRowCount()),
+                createFragmentCounter(
+                        "compute_seconds",
+                        "Elapsed time of the replica's steps.",
+                        replicas,
+                        cost -> (double) cost.computeNanos() / Timestamps.SECOND),
+                createFragmentGauge(
+                        "latency_seconds",
+                        "Age of the oldest input of the last live output.",
+                        replicas,
+                        status -> Optional.ofNullable(status.cost().latencyNanos()).map(nanos -> (double) nanos / Timestamps.SECOND).orElse(Double.NaN)),
                 createFragmentGauge("state_bytes", "Size of the operators' state.", replicas, status ->
                         (double) status.stateBytes()),
                 createFragmentGauge(
@@ -240,6 +253,17 @@ final class NodeMetrics {
         replicas.forEach(
                 replica -> gauge.dataPoint(createPoint(replica.labels(), value.applyAsDouble(replica.status()))));
         return gauge.build();
+    }
+
+    private static MetricSnapshot createFragmentCounter(
+            String name, String help, List<Replica> replicas, ToDoubleFunction<ClusterStatus.Cost> value) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name("australis_fragment_" + name).help(help);
+        replicas.forEach(replica -> counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(replica.labels())
+                .value(value.applyAsDouble(replica.status().cost()))
+                .build()));
+        return counter.build();
     }
 
     private static MetricSnapshot createWorkCounter(

@@ -60,6 +60,29 @@ class SelectTest extends SelectFixture {
     }
 
     @Test
+    void explainAnalyzeListsTheCostOfEachReplica() {
+        admin.executeSql(
+                "CREATE TABLE metered (ts TIMESTAMP(6) NOT NULL); CREATE STREAM 's' INTO metered WITH (region = 'r01'); CREATE QUERY metered_rows AS SELECT * FROM metered");
+        for (int second = 1; second <= 3; second++) {
+            long frontier = Timestamps.fromInstant(START.plusSeconds(second));
+            sendRow("metered", second == 1 ? Timestamps.BEGINNING : frontier - Timestamps.SECOND, second);
+            TestCluster.waitUntil(() -> admin.getStatus("metered_rows").queries().getFirst().fragments().stream()
+                            .filter(replica -> replica.stableFrontier() == frontier)
+                            .count()
+                    == 2);
+        }
+        assertThat(admin.getStatus("metered_rows").queries().getFirst().fragments())
+                .allMatch(replica -> replica.cost().computeNanos() > 0);
+        assertThat(admin.executeSql("EXPLAIN ANALYZE metered_rows").getFirst().rows())
+                .hasSize(2)
+                .allSatisfy(row -> {
+                    // A tentative lane may have read a row too.
+                    assertThat(Long.parseLong(row.get(4))).isBetween(3L, 6L);
+                    assertThat(row.getLast()).matches("\\d+");
+                });
+    }
+
+    @Test
     void failsOnAHoleUntilItIsAbandoned() {
         admin.executeSql(
                 "CREATE TABLE gapped (ts TIMESTAMP(6) NOT NULL); CREATE STREAM 's' INTO gapped WITH (region = 'r01')");

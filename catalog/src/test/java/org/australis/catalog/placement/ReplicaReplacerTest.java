@@ -16,6 +16,7 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.feed.FeedState;
@@ -194,6 +195,7 @@ class ReplicaReplacerTest {
                                 false,
                                 true,
                                 false,
-                                null)));
+                                null,
+                                new ClusterStatus.Cost(0, 0, null))));
     }
 }

@@ -119,6 +119,7 @@ public final class StatusJsonWriter {
             generator.writeStringField("node", fragment.node());
             writeProgress(fragment.state(), fragment.stableFrontier(), fragment.liveFrontier(), fragment.missing());
             writeCorrection(fragment.correction());
+            generator.writeObjectField("cost", fragment.cost());
             generator.writeNumberField("state_bytes", fragment.stateBytes());
             generator.writeNumberField("error_count", fragment.errorCount());
             JsonFields.writeUnlessEmpty(generator, "failure", fragment.failure());

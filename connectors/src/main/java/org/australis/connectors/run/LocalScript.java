@@ -77,6 +77,7 @@ public final class LocalScript {
                     Statement.AlterTable _,
                     Statement.ForceRecovery _,
                     Statement.ResumeQuery _,
+                    Statement.AnalyzeQuery _,
                     Statement.ExplainQuery _,
                     Statement.ExplainSelect _,
                     Statement.Show _ -> {}

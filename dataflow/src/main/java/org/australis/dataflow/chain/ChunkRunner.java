@@ -61,6 +61,10 @@ final class ChunkRunner {
                     }
                     runningPipeline = null;
                     cost.recordStep(rowCount, chunk.orElseThrow().durationNanos());
+                    program.costMeter()
+                            .recordChunk(
+                                    continuesScanSteps ? 0 : rowCount,
+                                    chunk.orElseThrow().durationNanos());
                     return chunk.orElseThrow();
                 });
     }

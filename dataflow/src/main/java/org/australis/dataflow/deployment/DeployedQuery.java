@@ -25,6 +25,7 @@ import org.australis.core.io.Capacities;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.step.CostMeter;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
@@ -301,7 +302,8 @@ public final class DeployedQuery {
                 identity,
                 capacities.stepRowCount(),
                 getStep(step).outputKeys(),
-                countOutputs(step));
+                countOutputs(step),
+                new CostMeter());
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {

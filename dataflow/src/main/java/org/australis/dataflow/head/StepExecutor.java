@@ -215,6 +215,7 @@ final class StepExecutor {
             requestWorker(request, true);
         } else if (result != null) {
             getCost(request).recordStep(rowCount, result.durationNanos());
+            step.getState().getProgram().getStage().costMeter().recordChunk(rowCount, result.durationNanos());
 
             LaneStep.Chunk chunk = result.chunk().orElseThrow();
             step.endChunk(chunk.boundary());

@@ -26,11 +26,21 @@ public record FragmentProgram(
         MissingInput identity,
         int stepRowCount,
         List<Integer> outputKeys,
-        int outputCount) {
+        int outputCount,
+        CostMeter costMeter) {
     /** Returns an equal program that may run concurrently with this one. */
     public FragmentProgram recompile() {
         return new FragmentProgram(
-                name, compiler.get(), compiler, start, lookback, identity, stepRowCount, outputKeys, outputCount);
+                name,
+                compiler.get(),
+                compiler,
+                start,
+                lookback,
+                identity,
+                stepRowCount,
+                outputKeys,
+                outputCount,
+                costMeter);
     }
 
     /** Returns the time from which an empty pipeline must read in order to be right from {@code outputFrom} on. */

@@ -34,6 +34,7 @@ final class ScriptRunner {
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final RegionTopology topology;
+    private final QueryAnalyzer analyzer;
     private final ListingAdmission listingAdmission;
     private final SchemaStatements schemaStatements;
     private final StreamAdministration streams;
@@ -52,6 +53,7 @@ final class ScriptRunner {
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, purges, streams, statusFetcher);
         this.streams = streams;
+        this.analyzer = new QueryAnalyzer(statusFetcher);
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
     }
 
@@ -164,6 +166,11 @@ final class ScriptRunner {
                 readAuthorizedState(guard).thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
             case Statement.Show show ->
                 readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));
+            case Statement.AnalyzeQuery analysis ->
+                catalog.trySynchronize()
+                        .thenCompose(snapshot -> analyzer.analyzeQuery(
+                                analysis.position().locateErrors(() -> snapshot.get(QueryEntry.KIND, analysis.name()))))
+                        .thenApply(List::of);
             case Statement.ExplainQuery explain ->
                 readCatalog(snapshot -> StatementResults.createPlan(QueryExplainer.describeQuery(
                         explain.position().locateErrors(() -> snapshot.get(QueryEntry.KIND, explain.name())),
@@ -235,6 +242,7 @@ final class ScriptRunner {
 
     static boolean isReadOnly(Statement statement) {
         return statement instanceof Statement.Show
+                || statement instanceof Statement.AnalyzeQuery
                 || statement instanceof Statement.ExplainQuery
                 || statement instanceof Statement.ExplainSelect;
     }

@@ -162,6 +162,16 @@ public record ClusterStatus(
     public record Correction(double progress, @Nullable Long remainingNanos) {}
 
     /**
+     * The work of a replica's lanes since it started. Replay jobs, which several queries share, do not count.
+     *
+     * @param inputRowCount an estimate
+     * @param computeNanos the elapsed time of its steps
+     * @param latencyNanos the age of the oldest input of its last live output, when that was produced; null before any
+     */
+    public record Cost(
+            long inputRowCount, long computeNanos, @Nullable Long latencyNanos) {}
+
+    /**
      * One replica of a fragment.
      *
      * @param checkpointTime the time up to which its output is durable, and its state too unless it has stopped
@@ -190,7 +200,8 @@ public record ClusterStatus(
             boolean finished,
             boolean frontierFinal,
             boolean hasUnresolvedDamage,
-            @Nullable Correction correction) {
+            @Nullable Correction correction,
+            Cost cost) {
         /** The {@code failure} of a replica that cannot compute what it lacks. */
         public static final String TRIMMED_INPUT =
                 "input that this replica needs has been trimmed; it is waiting to copy a peer";

@@ -69,6 +69,9 @@ public sealed interface Statement {
     /** DROP TABLE. */
     record DropTable(Position position, String name, boolean ifExists) implements Statement {}
 
+    /** EXPLAIN ANALYZE of an existing query. */
+    record AnalyzeQuery(Position position, String name) implements Statement {}
+
     /** EXPLAIN of an existing query. */
     record ExplainQuery(Position position, String name) implements Statement {}
 

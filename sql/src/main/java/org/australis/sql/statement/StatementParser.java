@@ -222,6 +222,12 @@ public final class StatementParser {
     }
 
     private Statement parseExplain(Position position) {
+        if (cursor.peekToken(1).isIdentifier() && cursor.acceptTokens("ANALYZE")) {
+            if (isAtSelect()) {
+                throw cursor.createSyntaxError("the name of a running query");
+            }
+            return new Statement.AnalyzeQuery(position, parseObjectName("query"));
+        }
         if (cursor.acceptTokens("CREATE", "QUERY") || cursor.acceptTokens("CREATE", "OR", "REPLACE", "QUERY")) {
             Statement.CreateQuery query = parseCreateQuery(position, false);
             return new Statement.ExplainSelect(position, query.options(), query.select());
