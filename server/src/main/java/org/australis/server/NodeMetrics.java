@@ -1,6 +1,5 @@
 package org.australis.server;
 
-import java.util.Optional;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -238,7 +238,9 @@ final class NodeMetrics {
                         "latency_seconds",
                         "Age of the oldest input of the last live output.",
                         replicas,
-                        status -> Optional.ofNullable(status.cost().latencyNanos()).map(nanos -> (double) nanos / Timestamps.SECOND).orElse(Double.NaN)),
+                        status -> Optional.ofNullable(status.cost().latencyNanos())
+                                .map(nanos -> (double) nanos / Timestamps.SECOND)
+                                .orElse(Double.NaN)),
                 createFragmentGauge("state_bytes", "Size of the operators' state.", replicas, status ->
                         (double) status.stateBytes()),
                 createFragmentGauge(

@@ -112,6 +112,15 @@ class OneShotQueryTest {
                 .isEqualTo("table a was complete from 1969-12-31T23:59:58.500Z up to 1970-01-01T00:00:02.500Z");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"k, x, 2, 3", "2, 3, k, x"})
+    void coneSearchReadsOnlyItsBandOfDeclinations(String positions) {
+        String select = "SELECT * FROM a WHERE ANGULAR_SEPARATION(" + positions + ")";
+        List<String> rows = runSelect(select + " <= 3600.0 / 3600");
+        assertThat(input.readRowCount).isLessThan(rowsByTable.get("a").rowCount() / 2);
+        assertThat(rows).isNotEmpty().isEqualTo(runSelect(select + " + 0 <= 1"));
+    }
+
     @Test
     void refusesASpanThatIsTrimmed() {
         input.retainedFrom = Timestamps.SECOND;

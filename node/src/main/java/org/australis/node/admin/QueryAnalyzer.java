@@ -1,11 +1,11 @@
 package org.australis.node.admin;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -49,7 +49,9 @@ record QueryAnalyzer(Function<String, CompletableFuture<List<FragmentStatus>>> s
                         status.cost().inputRowCount(),
                         status.cost().computeNanos() / Timestamps.MILLISECOND,
                         status.stateBytes(),
-                        Optional.ofNullable(status.cost().latencyNanos()).map(nanos -> Long.toString(nanos / Timestamps.MILLISECOND)).orElse("")))
+                        Optional.ofNullable(status.cost().latencyNanos())
+                                .map(nanos -> Long.toString(nanos / Timestamps.MILLISECOND))
+                                .orElse("")))
                 .orElseGet(() -> Stream.of("unknown", "", "", "", ""));
         return Stream.concat(Stream.of(id.stage() + 1, id.partition() + 1, node), figures)
                 .map(String::valueOf)

@@ -38,7 +38,13 @@ final class WhereBinder {
 
     /** Returns the rows of {@code from} that satisfy the WHERE clause, with the columns of {@code from}. */
     Relation bindWhereClause(SqlSelect select, FromItem from) {
-        List<Expression> conjuncts = bindScalarConjuncts(select, from.scope());
+        List<Expression> stated = bindScalarConjuncts(select, from.scope());
+        List<Expression> conjuncts = new ArrayList<>(stated);
+        // Continuous queries share sessions by the columns that they constrain, and count the failures on rows outside
+        // the band.
+        if (queries.resolver().isOneShot()) {
+            stated.forEach(conjunct -> conjuncts.addAll(ConeBands.deriveConjuncts(conjunct)));
+        }
         Relation relation = applySubqueryTests(select, from);
         if (conjuncts.isEmpty()) {
             return relation;

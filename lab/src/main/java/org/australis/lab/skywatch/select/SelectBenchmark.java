@@ -2,6 +2,7 @@ package org.australis.lab.skywatch.select;
 
 import java.io.PrintWriter;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,11 +10,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.australis.client.AustralisClient;
 import org.australis.client.SelectResult;
-import org.australis.client.Subscriber;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
+import org.australis.lab.cluster.Polling;
 import org.australis.lab.skywatch.reference.DuckDbTables;
 import org.australis.lab.skywatch.reference.SkyWatchInput;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
@@ -23,6 +24,7 @@ import org.australis.sql.statement.StatementParser;
 /** Runs one-shot SELECTs on a cluster that has a {@link StoredWorkload}. */
 public final class SelectBenchmark {
     private static final int RUN_COUNT = 6;
+    private static final Duration RECORD_TIMEOUT = Duration.ofMinutes(30);
 
     private final AustralisClient client;
     private final PrintWriter output;
@@ -39,10 +41,11 @@ public final class SelectBenchmark {
 
     /** Returns whether the SELECT of each query has the rows of its record, in the same order. */
     public boolean verifyBackTests(List<SkyWatchQuery> queries) {
+        waitForRecordEnds();
         int equalCount = 0;
         long rowCount = 0;
         for (SkyWatchQuery query : queries) {
-            waitForRecordEnd(query.name());
+
             Summary record = summarizeResult("SELECT * FROM records." + query.name());
             Summary backTest = summarizeResult(((Statement.CreateQuery)
                             StatementParser.parseScript(query.sql()).getLast())
@@ -76,7 +79,7 @@ public final class SelectBenchmark {
                         "back-test",
                         backTest.formatted("TABLE(TUMBLE(TABLE detections, DESCRIPTOR(ts), INTERVAL '1' SECOND))"),
                         backTest.formatted("(SELECT *, date_trunc('second', ts) AS window_start FROM detections)")));
-        waitForRecordEnd("candidates");
+        waitForRecordEnds();
         boolean areEqual = true;
         try (DuckDbTables duckDb = new DuckDbTables(input)) {
             duckDb.executeStatement("CREATE TABLE candidates AS " + StoredWorkload.CANDIDATES_SELECT);
@@ -97,10 +100,11 @@ public final class SelectBenchmark {
         return areEqual;
     }
 
-    private void waitForRecordEnd(String name) {
-        try (Subscriber subscriber = client.subscribe(name, Timestamps.MAX_ROW_TIME)) {
-            subscriber.forEachRemaining(_ -> {});
-        }
+    private void waitForRecordEnds() {
+        Polling.waitUntil(
+                () -> client.getStatus().queries().stream().allMatch(query -> query.stableFrontier() == Timestamps.END),
+                RECORD_TIMEOUT,
+                () -> "some records have not ended");
     }
 
     private Summary summarizeResult(String select) {

@@ -1,7 +1,6 @@
 package org.australis.lab.skywatch.select;
 
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,8 +18,6 @@ public final class StoredWorkload {
     /** The record of the cone search, which has about one in 24 detections. */
     static final String CANDIDATES_SELECT =
             "SELECT ts, site, ra, decl, dm, snr FROM detections WHERE stream_id % 24 = 0";
-
-    private static final int TICKS_PER_SEGMENT = 10;
 
     private StoredWorkload() {}
 
@@ -42,36 +39,33 @@ public final class StoredWorkload {
                 + "CREATE QUERY candidates AS " + CANDIDATES_SELECT);
         try (Source detections = client.openSource(SkyWatchWorkload.DETECTIONS_TABLE);
                 Source notices = client.openSource(SkyWatchWorkload.NOTICES_TABLE)) {
-            for (long tick = 0; tick < input.tickCount(); tick += TICKS_PER_SEGMENT) {
-                long firstTick = tick;
-                sendSegment(
+            LongStream.range(0, input.tickCount()).forEach(tick -> {
+                sendTick(
                         notices,
                         List.of(SkyWatchWorkload.NOTICE_STREAM),
                         input,
-                        firstTick,
-                        input.traffic()::generateNotices);
+                        tick,
+                        input.traffic().generateNotices(tick));
                 IntStream.range(0, input.traffic().siteCount())
                         .parallel()
-                        .forEach(site -> sendSegment(
+                        .forEach(site -> sendTick(
                                 detections,
                                 SkyWatchWorkload.listStreamNames(site),
                                 input,
-                                firstTick,
-                                index -> input.traffic().generateDetections(site, index)));
-            }
+                                tick,
+                                input.traffic().generateDetections(site, tick)));
+            });
             detections.flush();
             notices.flush();
         }
     }
 
-    private static void sendSegment(
-            Source source, List<String> streams, SkyWatchInput input, long firstTick, LongFunction<Batch> generator) {
-        long endTick = Math.min(firstTick + TICKS_PER_SEGMENT, input.tickCount());
+    /** The segments are those of the live benchmark. */
+    private static void sendTick(Source source, List<String> streams, SkyWatchInput input, long tick, Batch rows) {
         var _ = source.send(
                 streams,
-                firstTick == 0 ? Timestamps.BEGINNING : input.traffic().getTickStart(firstTick),
-                endTick == input.tickCount() ? Timestamps.END : input.traffic().getTickStart(endTick),
-                Batch.concatenate(
-                        LongStream.range(firstTick, endTick).mapToObj(generator).toList()));
+                tick == 0 ? Timestamps.BEGINNING : input.traffic().getTickStart(tick),
+                tick + 1 == input.tickCount() ? Timestamps.END : input.traffic().getTickStart(tick + 1),
+                rows);
     }
 }
