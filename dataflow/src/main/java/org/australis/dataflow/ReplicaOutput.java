@@ -11,7 +11,6 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.Feed;
-import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
@@ -130,12 +129,11 @@ final class ReplicaOutput {
     }
 
     /** Tells the subscribers whether the output may be late although input arrives. */
-    void announceLag(StageRun run) {
-        FeedMessage.Lag lag = run.isOverloaded()
-                ? FeedMessage.Lag.OVERLOAD
-                : run.getStatus().state() == FeedState.CORRECTING ? FeedMessage.Lag.BACKLOG : FeedMessage.Lag.NONE;
+    void announceLag(StageRun run, long maxDelayNanos) {
+        boolean isBehind = run.isOverloaded() || run.getStatus().state() == FeedState.CORRECTING;
         for (DeliveryGate gate : gates) {
-            gate.getBroadcaster().setLag(lag);
+            gate.getBroadcaster().setBehind(isBehind);
+            gate.getBroadcaster().announceInput(run.findInputOriginNanos(), maxDelayNanos);
         }
     }
 

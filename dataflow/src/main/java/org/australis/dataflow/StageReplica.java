@@ -267,7 +267,7 @@ final class StageReplica {
     }
 
     private void pollRun(StageRun run) {
-        output.announceLag(run);
+        output.announceLag(run, query.getEntry().maxDelayNanos());
         lifecycle.runGuardedTask(run::poll);
     }
 

@@ -6,7 +6,6 @@ import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
-import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
@@ -24,10 +23,12 @@ final class StallDetector {
 
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
 
+    private long inputOriginNanos = OriginTimeline.NO_ORIGIN;
+
     private long outputEnd = Timestamps.BEGINNING;
     /** The newest origin of a segment that has extended the output. A later version of a span can have a newer one. */
     private long outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
-    /** When a segment without a recent origin last extended the output. */
+    /** When a segment without a recent origin last extended the output, or new input was reported too late. */
     private long lastBacklogNanos = Long.MIN_VALUE;
 
     private List<MissingInput> stallCause = List.of();
@@ -66,16 +67,20 @@ final class StallDetector {
         long overdueNanos = findOverdueNanos(maxDelayNanos);
         boolean hasOrigin = newestOriginNanos != OriginTimeline.NO_ORIGIN;
         boolean isOverdue = (hasOrigin ? newestOriginNanos : startNanos) < overdueNanos;
+        if (receiver.getInputOriginNanos() > inputOriginNanos) {
+            inputOriginNanos = receiver.getInputOriginNanos();
+            lastBacklogNanos =
+                    inputOriginNanos < overdueNanos && inputOriginNanos > newestOriginNanos && stallCause.isEmpty()
+                            ? clock.monotonicNanos()
+                            : lastBacklogNanos;
+        }
         List<MissingInput> report = Objects.requireNonNullElse(receiver.findReportedStall(absenceSupplier), stallCause);
         if (!report.isEmpty()) {
             // A replica that is silent or starting may deliver before any row is late.
             stallCause = isOverdue || receiver.areAllStalledOnSources() || (!hasOrigin && !stallCause.isEmpty())
                     ? report
                     : List.of();
-        } else if (!hasOrigin
-                || !isOverdue
-                || lastBacklogNanos >= overdueNanos
-                || receiver.findProducerLag() == FeedMessage.Lag.OVERLOAD) {
+        } else if (!hasOrigin || !isOverdue || lastBacklogNanos >= overdueNanos || inputOriginNanos >= overdueNanos) {
             stallCause = List.of();
         } else if (stallCause.isEmpty()) {
             stallCause = List.of(absenceSupplier.get());
@@ -89,9 +94,7 @@ final class StallDetector {
         if (newestOriginNanos != OriginTimeline.NO_ORIGIN) {
             return outputEndOriginNanos < overdueNanos;
         }
-        if (lastBacklogNanos < overdueNanos
-                && receiver.findProducerLag() == FeedMessage.Lag.NONE
-                && !receiver.hasStableBacklog()) {
+        if (lastBacklogNanos < overdueNanos && !receiver.isProducerBehind() && !receiver.hasStableBacklog()) {
             lastIdleNanos = clock.monotonicNanos();
         }
         return lastIdleNanos < overdueNanos;

@@ -1,7 +1,6 @@
 package org.australis.dataflow.exchange;
 
 import java.io.UncheckedIOException;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +64,7 @@ public final class FeedReceiver {
     private boolean isExtensionScheduled;
     private Function<Segment, List<Span>> merger;
     private @Nullable SubscriberMemory memory;
+    private long inputOriginNanos = OriginTimeline.NO_ORIGIN;
     private boolean closed;
 
     public FeedReceiver(Endpoint endpoint, FeedId feedId, Feed feed, Listener listener) {
@@ -245,13 +245,22 @@ public final class FeedReceiver {
         return upstreams.stream().anyMatch(upstream -> upstream.getStableFrontier() > feed.getStableFrontier());
     }
 
-    /** Returns the least lag of the replicas that get input. */
-    public FeedMessage.Lag findProducerLag() {
+    /** Returns whether some replica gets input, and each that does is behind. */
+    public boolean isProducerBehind() {
         return upstreams.stream()
                 .filter(Upstream::isProducing)
-                .map(Upstream::getLag)
-                .min(Comparator.naturalOrder())
-                .orElse(FeedMessage.Lag.NONE);
+                .map(Upstream::isBehind)
+                .reduce(Boolean::logicalAnd)
+                .orElse(false);
+    }
+
+    /** Returns the newest {@link FeedMessage.Status#inputOriginNanos} of any replica, on the local clock. */
+    public long getInputOriginNanos() {
+        return inputOriginNanos;
+    }
+
+    void recordInputOrigin(long originNanos) {
+        inputOriginNanos = Math.max(inputOriginNanos, originNanos);
     }
 
     public boolean areAllReplicasResponsive() {

@@ -68,7 +68,9 @@ public final class LiveBroadcaster {
     private List<MissingInput> stalledOn = List.of();
     private @Nullable StopReason failure;
     private long replacementBoundary = Timestamps.END;
-    private FeedMessage.Lag lag = FeedMessage.Lag.NONE;
+    private boolean isBehind;
+    private long inputOriginNanos = OriginTimeline.NO_ORIGIN;
+    private long outputOriginNanos = OriginTimeline.NO_ORIGIN;
     private boolean isStatusScheduled;
 
     /** Recent segments without rows are joined into one for at most {@code maxHoldNanos}. */
@@ -108,6 +110,7 @@ public final class LiveBroadcaster {
         if (segment.isStable()) {
             stableFrontier = Math.max(stableFrontier, segment.to());
         }
+        outputOriginNanos = Math.max(outputOriginNanos, originNanos);
         boolean extendsOutput = segment.to() > liveFrontier;
         liveFrontier = Math.max(liveFrontier, segment.to());
         boolean hasNewLabel = !segment.getLabel().equals(newestLabel);
@@ -192,9 +195,17 @@ public final class LiveBroadcaster {
         }
     }
 
-    public void setLag(FeedMessage.Lag newLag) {
-        if (lag != newLag) {
-            lag = newLag;
+    public void setBehind(boolean newIsBehind) {
+        if (isBehind != newIsBehind) {
+            isBehind = newIsBehind;
+            scheduleStatus();
+        }
+    }
+
+    /** Tells the subscribers of input that is much newer than all output, so that they do not take a delay for a stall. */
+    public void announceInput(long originNanos, long maxDelayNanos) {
+        if (originNanos > outputOriginNanos + maxDelayNanos / 3 && originNanos > inputOriginNanos + maxDelayNanos / 8) {
+            inputOriginNanos = originNanos;
             scheduleStatus();
         }
     }
@@ -270,8 +281,14 @@ public final class LiveBroadcaster {
     private void sendDueStatus(Subscriber subscriber) {
         Session session = subscriber.session;
         if (subscriber.needsStatus && session.isWritable()) {
-            session.send(new FeedMessage.Status(
-                    stableFrontier, liveFrontier, stalledOn, lag, subscriber.skippedSegments)::write);
+            session.send(
+                    new FeedMessage.Status(
+                            stableFrontier,
+                            liveFrontier,
+                            stalledOn,
+                            inputOriginNanos,
+                            isBehind,
+                            subscriber.skippedSegments)::write);
             subscriber.needsStatus = false;
             subscriber.skippedSegments = false;
             subscriber.isOverrun = false;

@@ -42,7 +42,7 @@ final class Upstream implements SessionHandler {
     private long nextFetchNanos;
 
     private Label newestLabel = Label.STABLE;
-    private FeedMessage.Lag lag = FeedMessage.Lag.NONE;
+    private boolean isBehind;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable StopReason failure;
 
@@ -93,8 +93,8 @@ final class Upstream implements SessionHandler {
         return newestLabel;
     }
 
-    FeedMessage.Lag getLag() {
-        return lag;
+    boolean isBehind() {
+        return isBehind;
     }
 
     boolean isStalledOnSources() {
@@ -182,10 +182,8 @@ final class Upstream implements SessionHandler {
                 if (segment.isStable()) {
                     stableFrontier = Math.max(stableFrontier, segment.to());
                 }
-                long origin = data.originNanos();
-                long localOrigin = origin == OriginTimeline.NO_ORIGIN ? origin : source.toLocalNanos(origin);
 
-                receiver.acceptLive(segment, localOrigin);
+                receiver.acceptLive(segment, convertOrigin(data.originNanos()));
             }
             case FeedMessage.Status status -> {
                 hasAnswered = true;
@@ -193,7 +191,8 @@ final class Upstream implements SessionHandler {
                 stableFrontier = status.stableFrontier();
                 liveFrontier = status.liveFrontier();
                 stalledOn = status.stalledOn();
-                lag = status.lag();
+                isBehind = status.isBehind();
+                receiver.recordInputOrigin(convertOrigin(status.inputOriginNanos()));
                 receiver.acceptProgress(status.skippedSegments());
             }
             case FeedMessage.Confirm confirmation -> {
@@ -218,5 +217,9 @@ final class Upstream implements SessionHandler {
 
     private long getFetchTimeoutNanos() {
         return endpoint.timeouts().sessionTimeoutNanos() / 3;
+    }
+
+    private long convertOrigin(long originNanos) {
+        return originNanos == OriginTimeline.NO_ORIGIN ? originNanos : session.toLocalNanos(originNanos);
     }
 }

@@ -12,23 +12,23 @@ public sealed interface FeedMessage {
     /** A segment. {@code originNanos} is on the producer's monotonic clock, or {@link OriginTimeline#NO_ORIGIN}. */
     record Data(Segment segment, long originNanos) implements FeedMessage {}
 
-    /** Why a replica's output may be late although input reaches it. The ordinals are part of the wire format. */
-    enum Lag {
-        NONE,
-        BACKLOG,
-        OVERLOAD
-    }
-
     /**
      * The replica's condition, which it sends after a subscription and at each change. Live segments also advance the frontiers.
      *
      * @param stableFrontier the end of what can be fetched as stable
      * @param liveFrontier the end of the newest segment
      * @param stalledOn the unreachable input if no input reaches the replica; otherwise empty
+     * @param inputOriginNanos when the newest input of its chain was sent, as in {@link Data}. It is repeated while output is late.
+     * @param isBehind whether it has a backlog or lacks processing time
      * @param skippedSegments whether earlier live segments were not sent on this session
      */
     record Status(
-            long stableFrontier, long liveFrontier, List<MissingInput> stalledOn, Lag lag, boolean skippedSegments)
+            long stableFrontier,
+            long liveFrontier,
+            List<MissingInput> stalledOn,
+            long inputOriginNanos,
+            boolean isBehind,
+            boolean skippedSegments)
             implements FeedMessage {}
 
     /** The stable rows of a span that was sent as tentative have this digest. It also announces the span's end as the stable frontier. */
@@ -70,7 +70,8 @@ public sealed interface FeedMessage {
                 writer.writeLong(message.stableFrontier());
                 writer.writeLong(message.liveFrontier());
                 writer.writeList(message.stalledOn(), LabelCodec::writeEntry);
-                writer.writeEnum(message.lag());
+                writer.writeLong(message.inputOriginNanos());
+                writer.writeBoolean(message.isBehind());
                 writer.writeBoolean(message.skippedSegments());
             }
             case Confirm message -> {
@@ -115,7 +116,8 @@ public sealed interface FeedMessage {
                         reader.readLong(),
                         reader.readLong(),
                         reader.readList(LabelCodec::readEntry),
-                        reader.readEnum(Lag.values()),
+                        reader.readLong(),
+                        reader.readBoolean(),
                         reader.readBoolean());
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong(), reader.readBoolean());

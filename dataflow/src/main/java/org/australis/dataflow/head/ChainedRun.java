@@ -139,6 +139,11 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     @Override
+    public long findInputOriginNanos() {
+        return Math.max(super.findInputOriginNanos(), producers.findInputOriginNanos());
+    }
+
+    @Override
     public boolean isOverloaded() {
         return super.isOverloaded() || member.hasOverdueStep();
     }

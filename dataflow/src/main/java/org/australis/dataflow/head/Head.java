@@ -197,6 +197,11 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
     }
 
     @Override
+    public long findInputOriginNanos() {
+        return union.getNewestOriginNanos();
+    }
+
+    @Override
     public boolean isOverloaded() {
         return driver.getPolicy().isOverloaded();
     }

@@ -25,6 +25,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     private final Runnable changeListener;
     private final LaneHooks hooks;
     private ScanInputs inputs;
+    private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
 
     SUnion(
             InputProvider provider,
@@ -40,6 +41,10 @@ final class SUnion implements LaneInput, ScanReader.Listener {
         this.changeListener = changeListener;
         deadlines = new DeadlineQueue(deadlineNanos);
         inputs = new ScanInputs(provider, query, scansByPort, this);
+    }
+
+    long getNewestOriginNanos() {
+        return newestOriginNanos;
     }
 
     ScanInputs getInputs() {
@@ -123,6 +128,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
 
     @Override
     public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
+        newestOriginNanos = Math.max(newestOriginNanos, originNanos);
         deadlines.addLiveSpan(hooks.allowsForks() ? streams : StreamSets.EMPTY, from, to, originNanos);
     }
 

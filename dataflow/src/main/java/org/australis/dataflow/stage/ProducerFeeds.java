@@ -212,6 +212,15 @@ public final class ProducerFeeds {
         return producers.stream().anyMatch(producer -> producer.receiver().hasStableBacklog());
     }
 
+    /** See {@link FeedReceiver#getInputOriginNanos}. */
+    public long findInputOriginNanos() {
+        long originNanos = OriginTimeline.NO_ORIGIN;
+        for (Producer producer : producers) {
+            originNanos = Math.max(originNanos, producer.receiver().getInputOriginNanos());
+        }
+        return originNanos;
+    }
+
     public void close() {
         for (Producer producer : producers) {
             producer.receiver().close();

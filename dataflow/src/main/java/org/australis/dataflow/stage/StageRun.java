@@ -62,6 +62,9 @@ public interface StageRun {
 
     Status getStatus();
 
+    /** Returns when the newest input of this replica or of a reachable producer was sent, or {@code NO_ORIGIN}. */
+    long findInputOriginNanos();
+
     /** Returns whether live output is late for lack of processing time on this node. */
     boolean isOverloaded();
 
