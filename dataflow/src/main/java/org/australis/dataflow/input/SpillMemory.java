@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -49,19 +50,17 @@ final class SpillMemory {
         if (pageCount > maxPageCount - usedPageCount) {
             return null;
         }
-        byte[] bytes = payload.toByteArray();
         int[] pages = new int[pageCount];
-        for (int index = 0; index < pageCount; index++) {
-            int page = allocatePage();
-            int offset = index * PAGE_BYTES;
-            pages[index] = page;
-            slabs.get(page / PAGES_PER_SLAB)
-                    .put(
-                            page % PAGES_PER_SLAB * PAGE_BYTES,
-                            bytes,
-                            offset,
-                            Math.min(PAGE_BYTES, payload.getSize() - offset));
-        }
+Arrays.setAll(pages, _ -> allocatePage());
+int[] position = {0};
+payload.forEachChunk((array, offset, length) -> {
+ for (int copiedBytes = 0, count; copiedBytes < length; copiedBytes += count, position[0] += count) {
+  int page = pages[position[0] / PAGE_BYTES];
+  int pageOffset = position[0] % PAGE_BYTES;
+  count = Math.min(PAGE_BYTES - pageOffset, length - copiedBytes);
+  slabs.get(page / PAGES_PER_SLAB).put(page % PAGES_PER_SLAB * PAGE_BYTES + pageOffset, array, offset + copiedBytes, count);
+ }
+});
         return new Location(slabs, pages, payload.getSize());
     }
 
