@@ -91,6 +91,10 @@ final class ConfirmableOutput {
         return entries.isEmpty() ? null : entries.getFirst();
     }
 
+    boolean startsAfter(long time) {
+        return entries.isEmpty() || entries.getFirst().from() > time;
+    }
+
     void removeFirst() {
         entries.removeFirst();
     }

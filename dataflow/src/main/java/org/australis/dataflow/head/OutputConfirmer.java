@@ -102,6 +102,9 @@ final class OutputConfirmer {
     /** Confirms or rejects the span at the stable frontier, and returns whether it could. */
     boolean tryResolveNextSpan() {
         LaneState stable = states.getStableState();
+        if (confirmable.startsAfter(stable.getOutputFrontier())) {
+            return false;
+        }
         ConfirmableOutput.Entry entry = confirmable.findFirstFrom(stable.getOutputFrontier());
         if (entry == null
                 || entry.from() != stable.getOutputFrontier()

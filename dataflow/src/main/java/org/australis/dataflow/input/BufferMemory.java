@@ -131,7 +131,7 @@ final class BufferMemory {
         hasFreedMemory = true;
         while (hasFreedMemory && countBytes() + byteCount > maxBytes) {
             hasFreedMemory = trySpillOldest(recentPool)
-                    || (countIndexBytes() <= maxBytes / 3 && tryEvictOldest(backlogPool.sizesByBlock.keySet()))
+                    || (countIndexBytes() <= maxBytes / 2 && tryEvictOldest(backlogPool.sizesByBlock.keySet()))
                     || tryEvictOldest(spilledBlocks)
                     || tryEvictOldest(allocations.keySet())
                     || trySpillOldest(backlogPool);

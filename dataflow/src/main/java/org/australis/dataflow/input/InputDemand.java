@@ -8,6 +8,10 @@ package org.australis.dataflow.input;
  * @param overdueNanos the age at which input that is missing at one member is looked for at the others
  */
 record InputDemand(SelectionVersion version, long deadlineNanos, boolean isUrgent, long overdueNanos) {
+    InputDemand addDelay(long delayNanos) {
+        return new InputDemand(version, deadlineNanos, isUrgent, overdueNanos + delayNanos);
+    }
+
     /** Returns for how long one member may be behind another before that counts as a fault. Their ticks and paths differ. */
     long getSkewNanos() {
         return overdueNanos / 2;

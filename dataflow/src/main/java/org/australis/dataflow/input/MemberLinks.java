@@ -39,6 +39,9 @@ final class MemberLinks {
     private String mainNode = "";
     private long mainResponseNanos;
 
+    /** Until then, the main member may lack the first spans of sources that have returned. */
+    private long recoveryEndNanos = Long.MIN_VALUE;
+
     /** A new main member need not send the rows before this time: they are vouched, or received and not about to commit. */
     private long receivedFrontier = Timestamps.BEGINNING;
 
@@ -200,19 +203,25 @@ final class MemberLinks {
         closeLinks(outdatedLinks, link -> !isResponsive(link));
     }
 
-    /** Replaces a main member that is silent. Once all is well, it returns to a preferred member that lacks nothing. */
+    /** Replaces a main member that is silent. After an outage of the sources, and once all is well, it returns to a preferred member. */
     private void selectMainNode(Function<MemberLink, BitSet> lackFinder) {
         if (!candidates.contains(mainNode)) {
             mainNode = candidates.isEmpty() ? "" : candidates.getFirst();
         }
-        boolean needsMain = findResponsiveMain() == null;
+        MemberLink main = findResponsiveMain();
+        boolean needsMain = main == null;
+        long now = endpoint.monotonicNanos();
+        if (main != null && !main.getSession().hasResponsiveSource()) {
+            recoveryEndNanos = now + endpoint.timeouts().sessionTimeoutNanos();
+        }
         for (String node : candidates) {
             MemberLink link = linksByNode.get(node);
             if (link != null
                     && isResponsive(link)
                     && (needsMain
                             || node.equals(mainNode)
-                            || (endpoint.monotonicNanos() >= searchExpiryNanos
+                            || (now < recoveryEndNanos && link.getSession().hasResponsiveSource())
+                            || (now >= searchExpiryNanos
                                     && lackFinder.apply(link).isEmpty()))) {
                 mainNode = node;
                 return;
@@ -225,7 +234,9 @@ final class MemberLinks {
         receivedFrontier = session.findCommittedFrontier(streams);
         if (receivedFrontier < dueFrontier || receivedFrontier == Timestamps.BEGINNING) {
             startSearch();
-            receivedFrontier = Math.min(dueFrontier, session.findFrontier(streams, StreamGroup::getLiveFrontier));
+            if (mainResponseNanos >= recoveryEndNanos) {
+                receivedFrontier = Math.min(dueFrontier, session.findFrontier(streams, StreamGroup::getLiveFrontier));
+            }
         } else if (session.findUnresponsiveStreams().intersects(streams)) {
             startSearch();
         }

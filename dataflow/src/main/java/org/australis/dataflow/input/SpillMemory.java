@@ -1,8 +1,8 @@
 package org.australis.dataflow.input;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.australis.core.wire.ChunkedBytes;
@@ -51,16 +51,17 @@ final class SpillMemory {
             return null;
         }
         int[] pages = new int[pageCount];
-Arrays.setAll(pages, _ -> allocatePage());
-int[] position = {0};
-payload.forEachChunk((array, offset, length) -> {
- for (int copiedBytes = 0, count; copiedBytes < length; copiedBytes += count, position[0] += count) {
-  int page = pages[position[0] / PAGE_BYTES];
-  int pageOffset = position[0] % PAGE_BYTES;
-  count = Math.min(PAGE_BYTES - pageOffset, length - copiedBytes);
-  slabs.get(page / PAGES_PER_SLAB).put(page % PAGES_PER_SLAB * PAGE_BYTES + pageOffset, array, offset + copiedBytes, count);
- }
-});
+        Arrays.setAll(pages, _ -> allocatePage());
+        int[] position = {0};
+        payload.forEachChunk((array, offset, length) -> {
+            for (int copiedBytes = 0, count; copiedBytes < length; copiedBytes += count, position[0] += count) {
+                int page = pages[position[0] / PAGE_BYTES];
+                int pageOffset = position[0] % PAGE_BYTES;
+                count = Math.min(PAGE_BYTES - pageOffset, length - copiedBytes);
+                slabs.get(page / PAGES_PER_SLAB)
+                        .put(page % PAGES_PER_SLAB * PAGE_BYTES + pageOffset, array, offset + copiedBytes, count);
+            }
+        });
         return new Location(slabs, pages, payload.getSize());
     }
 

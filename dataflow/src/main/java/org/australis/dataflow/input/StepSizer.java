@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.ingest.store.StepPlanner;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the end of one read from the sizes of the buffered blocks. Reads that start at different times soon end at the same ones. */
 final class StepSizer {
@@ -30,6 +32,7 @@ final class StepSizer {
     private long passedRowCount;
 
     private long passedEnd;
+    private @Nullable StreamSpan lastSpan;
 
     /** Dense input is read in the cells of {@code grid}. */
     StepSizer(long from, int maxRowCount, TimeGrid grid) {
@@ -43,6 +46,7 @@ final class StepSizer {
     long addBlocks(InputBuffer buffer, StreamSpan span, BlockFilter filter) {
         passedRowCount = 0;
         passedEnd = from;
+        lastSpan = null;
         return buffer.visitBlocks(span, filter, this::tryAddBlock);
     }
 
@@ -64,10 +68,27 @@ final class StepSizer {
         if (passedRowCount > maxRowCount && span.from() >= Math.max(passedEnd, cellEnd)) {
             return false;
         }
+        // Several members may have sent a span, which counts once.
+        long start = lastSpan != null && BitSets.isSubset(span.streams(), lastSpan.streams())
+                ? Math.max(span.from(), lastSpan.to())
+                : span.from();
+        if (start >= block.getRows().rowsEnd()) {
+            return true;
+        }
+        lastSpan = span;
         EncodedRows rows = block.getRows();
-        int weight = (int) Math.max(rows.rowCount(), rows.decodedBytes() / BYTES_PER_ROW);
+        int weight = (int) (Math.max(rows.rowCount(), rows.decodedBytes() / BYTES_PER_ROW)
+                * rows.estimateRowCount(start, span.to())
+                / rows.rowCount());
         extents.add(new LogEntry.Segment(
-                span.streams(), span.from(), span.to(), false, weight, rows.firstRowTime(), rows.rowsEnd(), 0));
+                span.streams(),
+                span.from(),
+                span.to(),
+                false,
+                weight,
+                Math.max(start, rows.firstRowTime()),
+                rows.rowsEnd(),
+                0));
         if (passedRowCount <= maxRowCount && rows.firstRowTime() >= from) {
             passedRowCount += weight;
             passedEnd = Math.max(passedEnd, rows.rowsEnd());

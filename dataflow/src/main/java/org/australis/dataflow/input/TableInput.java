@@ -48,6 +48,10 @@ final class TableInput {
     private TableStreams table;
     private InputDemand demand;
     private long dueFrontier = Timestamps.BEGINNING;
+    private long lastPollNanos;
+
+    /** A decaying sum of the times by which this node has been late for its polls and its network input. */
+    private long observerDelayNanos;
 
     /** When to release what only closed readers needed. Until then, a reader that replaces one of them finds it in place. */
     private long releaseNanos = Long.MAX_VALUE;
@@ -55,6 +59,7 @@ final class TableInput {
     TableInput(Endpoint endpoint, MemberDirectory directory, InputResources resources, ScanScope firstScope) {
         this.endpoint = endpoint;
         this.directory = directory;
+        lastPollNanos = endpoint.monotonicNanos();
         this.resources = resources;
         table = new TableStreams(firstScope.table());
         demand = createDemand(new SelectionVersion(0, uniteSelections(List.of(firstScope))), List.of(firstScope));
@@ -129,6 +134,7 @@ final class TableInput {
         if (now >= releaseNanos) {
             releaseUnusedInput();
         }
+        updateObserverDelay(now);
         // A quarter of a short deadline is less than the age at which a distant region's commits usually arrive.
         long commitAgeNanos = Math.max(
                 demand.overdueNanos(),
@@ -145,6 +151,20 @@ final class TableInput {
                         partition.poll(now, neededFrom.getOrDefault(partition, Timestamps.BEGINNING), dueFrontier));
         readersByGroup.keySet().forEach(ReaderGroup::reportChanges);
         startFetches();
+    }
+
+    /** A node that is slow to read its input would blame the members, and then get each row from several of them. */
+    private void updateObserverDelay(long nowNanos) {
+        long pollDelayNanos =
+                Math.max(0, nowNanos - lastPollNanos - endpoint.timeouts().heartbeatIntervalNanos());
+        lastPollNanos = nowNanos;
+        observerDelayNanos = Math.min(
+                demand.deadlineNanos(),
+                observerDelayNanos * 3 / 4
+                        + pollDelayNanos
+                        + endpoint.scheduler().getNetworkLagNanos());
+        InputDemand delayedDemand = demand.addDelay(observerDelayNanos);
+        partitionsByRegion.values().forEach(partition -> partition.getLinks().setDemand(delayedDemand));
     }
 
     private PartitionInput createPartition(String region) {
@@ -263,6 +283,10 @@ final class TableInput {
     }
 
     private void startFetches(PartitionInput partition) {
-        partition.getFetches().startFetches(demand, resources.memory().computeFetchBytes(partitionsByRegion.size()));
+        partition
+                .getFetches()
+                .startFetches(
+                        partition.getLinks().getDemand(),
+                        resources.memory().computeFetchBytes(partitionsByRegion.size()));
     }
 }

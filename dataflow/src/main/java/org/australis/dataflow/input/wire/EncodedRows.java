@@ -17,7 +17,7 @@ public record EncodedRows(int rowCount, long firstRowTime, long rowsEnd, long de
     public static final EncodedRows EMPTY =
             new EncodedRows(0, Timestamps.END, Timestamps.BEGINNING, 0, ChunkedBytes.EMPTY);
 
-    private static final long BLOCK_OVERHEAD_BYTES = 1024;
+    private static final long BLOCK_OVERHEAD_BYTES = 640;
 
     public static EncodedRows encodeBatch(Batch rows) {
         if (rows.isEmpty()) {
