@@ -80,6 +80,8 @@ Of 148 seeds from 1000 to 1199, run before the testers' findings were fixed, 142
 | 1147 | The timeout, on a saturated machine, after three restarts of the broker. |
 | 1003, 1128 | A stopped agent ended without output, at about the time when the shell that had started the test exited. |
 
+With those changes of the test, all 75 seeds from 7000 accounted for every row. So did all 200 from 8000, after the fix of [N861](bugs/N861-resume-skips-an-overlap.md). None was repeated.
+
 ## What remains unknowable
 
 - Bytes that are written to an empty followed file and truncated away before the agent looks leave no trace.
