@@ -61,7 +61,7 @@ class FailureAfterRestartTest extends FailingQueryFixture {
         process.restart();
         process.delayBackground(20 * SECOND);
         // A step over input that is past its deadline is no background work.
-        process.setMaxStepNanos(10 * SECOND);
+        process.setStepNanos(10 * SECOND, 10 * SECOND);
         script.world.runUntil(() -> !listReplicas().contains(addedNode), 20 * SECOND);
         sendSeconds(40);
 

@@ -187,8 +187,13 @@ public final class SimulatedProcess {
 
     /** Makes every step of this run take a random time of up to {@code nanos} on a worker. 0 restores the normal speed. */
     public void setMaxStepNanos(long nanos) {
+        setStepNanos(0, nanos);
+    }
+
+    /** As {@link #setMaxStepNanos}, with a lower bound. */
+    public void setStepNanos(long minNanos, long maxNanos) {
         if (run != null) {
-            run.scheduler().setMaxStepNanos(nanos);
+            run.scheduler().setStepNanos(minNanos, maxNanos);
         }
     }
 

@@ -32,6 +32,7 @@ final class SimulatedScheduler implements Scheduler {
     private long nextBackgroundSequence;
     private long backgroundStartTime;
     private int workerSlowdown = 1;
+    private long minStepNanos;
     private long maxStepNanos;
     private long pauseTime = Long.MAX_VALUE;
     private boolean paused;
@@ -129,7 +130,11 @@ final class SimulatedScheduler implements Scheduler {
         MeteredLoop loop = meteredLoop;
         return loop != null
                 ? offload(work, completion -> loop.runWaitingStep(isBackground, completion))
-                : offload(work, Math.max(MAX_WORKER_NANOS, maxStepNanos));
+                : offload(
+                        work,
+                        completion -> schedule(
+                                minStepNanos + random.nextLong(Math.max(MAX_WORKER_NANOS, maxStepNanos - minStepNanos)),
+                                completion));
     }
 
     private <T> CompletableFuture<T> offload(Supplier<T> work, long maxNanos) {
@@ -212,8 +217,9 @@ final class SimulatedScheduler implements Scheduler {
         }
     }
 
-    void setMaxStepNanos(long nanos) {
-        maxStepNanos = nanos;
+    void setStepNanos(long minNanos, long maxNanos) {
+        minStepNanos = minNanos;
+        maxStepNanos = maxNanos;
     }
 
     void setWorkerSlowdown(int factor) {
