@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Timeout;
 class BackTestTest extends SingleNodeFixture {
     @Test
     void selectOfEachSkyWatchQueryEqualsItsRecord() {
-        assertThat(runCommand("bench", "select", "--rate", 6000, "--duration", "16s")
+        assertThat(runCommand("bench", "select", "--rate", 6000, "--duration", "12s")
                         .assertSuccess()
                         .output())
                 .containsPattern("200 of 200 back-tests equal their records, which have [1-9]\\d{3,} rows");

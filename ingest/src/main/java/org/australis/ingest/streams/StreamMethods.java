@@ -1,7 +1,9 @@
 package org.australis.ingest.streams;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.time.Span;
@@ -16,6 +18,10 @@ public final class StreamMethods {
     /** Any member answers. */
     public static final RpcMethod<DescribeRequest, Description> DESCRIBE =
             new RpcMethod<>("ingest_describe", DescribeRequest.class, Description.class);
+
+    /** Any member answers. */
+    public static final RpcMethod<PartitionId, Progress> GET_PROGRESS =
+            new RpcMethod<>("ingest_get_progress", PartitionId.class, Progress.class);
 
     /** Any member answers. */
     public static final RpcMethod<PartitionId, Boundaries> GET_BOUNDARIES =
@@ -50,6 +56,39 @@ public final class StreamMethods {
             new RpcMethod<>("ingest_force_trust", PartitionId.class, Boolean.class);
 
     private StreamMethods() {}
+
+    /** Streams with the same state and committed spans. {@code firstHole} is null without a hole, and {@code rowsEnd} is the latest of theirs. */
+    public record ProgressGroup(
+            List<String> names,
+            String state,
+            long committedFrontier,
+            @Nullable Span firstHole,
+            long rowsEnd) {}
+
+    /** What is committed of a partition. Most streams advance together, so it is far smaller than a {@link Description}. */
+    public record Progress(List<ProgressGroup> groups) {
+        public static Progress fromDescription(Description description) {
+            return new Progress(description.streams().stream()
+                    .collect(Collectors.groupingBy(
+                            stream -> List.of(stream.state(), stream.committedFrontier(), stream.laterSpans()),
+                            LinkedHashMap::new,
+                            Collectors.toList()))
+                    .values()
+                    .stream()
+                    .map(streams -> new ProgressGroup(
+                            streams.stream()
+                                    .map(ClusterStatus.StreamStatus::name)
+                                    .toList(),
+                            streams.getFirst().state(),
+                            streams.getFirst().committedFrontier(),
+                            streams.getFirst().listHoles().stream().findFirst().orElse(null),
+                            streams.stream()
+                                    .mapToLong(ClusterStatus.StreamStatus::rowsEnd)
+                                    .max()
+                                    .orElseThrow()))
+                    .toList());
+        }
+    }
 
     /** The request of {@link #DESCRIBE}. */
     public record DescribeRequest(PartitionId id, boolean includeStreams) {}

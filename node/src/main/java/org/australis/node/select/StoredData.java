@@ -10,12 +10,11 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.ScanMembers;
-import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
 import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.dataflow.input.committed.CommittedReader;
-import org.australis.ingest.streams.PartitionCaller;
+import org.australis.ingest.streams.StreamMethods;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.transport.Endpoint;
@@ -59,20 +58,17 @@ public final class StoredData {
     }
 
     /** Fails with UNAVAILABLE if no member answers. */
-    public CompletableFuture<List<ClusterStatus.StreamStatus>> fetchStreamStatuses(PartitionEntry partition) {
-        return new PartitionCaller(endpoint, catalog)
-                .describePartitions(
-                        List.of(partition), true, endpoint.timeouts().sessionTimeoutNanos())
-                .thenApply(descriptions -> {
-                    if (descriptions.isEmpty()) {
-                        throw new AustralisException(
-                                AustralisException.Code.UNAVAILABLE,
-                                "the rows of table " + partition.id().table() + " in region "
-                                        + partition.id().region() + " are unreachable: none of the nodes "
-                                        + partition.members() + " answers");
-                    }
-                    return descriptions.getFirst().streams();
-                });
+    public CompletableFuture<StreamMethods.Progress> fetchProgress(PartitionEntry partition) {
+        long timeoutNanos = endpoint.timeouts().sessionTimeoutNanos();
+        return Futures.prefixError(
+                HedgedCall.start(
+                        endpoint.scheduler(),
+                        partition.members(),
+                        endpoint.timeouts().failureTimeoutNanos(),
+                        timeoutNanos,
+                        node -> endpoint.rpc().call(node, StreamMethods.GET_PROGRESS, partition.id(), timeoutNanos)),
+                "the rows of table " + partition.id().table() + " in region "
+                        + partition.id().region() + " are unreachable");
     }
 
     /** Completes with whether any node of {@code region} answers. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
@@ -30,10 +31,10 @@ import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.dataflow.input.committed.CommittedReader;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.Expression;
+import org.australis.ingest.streams.StreamMethods;
 import org.australis.node.select.RecordReader;
 import org.australis.node.select.StoredData;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
-import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.sql.catalog.RecordTable;
 import org.australis.sql.oneshot.SelectInput;
@@ -50,7 +51,7 @@ final class ClusterInput implements SelectInput {
     private final SelectCatalog catalog;
     private final SelectCursor cursor;
     private final Runnable admission;
-    private final Map<PartitionId, CompletableFuture<List<StreamStatus>>> partitionStatuses = new HashMap<>();
+    private final Map<PartitionId, CompletableFuture<StreamMethods.Progress>> partitionStatuses = new HashMap<>();
     private final Map<String, CompletableFuture<Boolean>> regionProbes = new HashMap<>();
     private final Map<Long, CompletableFuture<List<FragmentStatus>>> versionStatuses = new HashMap<>();
     private final Map<StreamFilter, List<ReadStream>> streamsByFilter = new HashMap<>();
@@ -58,7 +59,11 @@ final class ClusterInput implements SelectInput {
 
     private record StreamFilter(String table, @Nullable Expression predicate) {}
 
-    private record ReadStream(TableEntry.Stream definition, StreamStatus status) {}
+    private record ReadStream(TableEntry.Stream definition, StreamMethods.ProgressGroup progress) {
+        long getFrontier() {
+            return progress.committedFrontier();
+        }
+    }
 
     /** {@code admission} blocks until the SELECT may read. */
     ClusterInput(
@@ -109,25 +114,26 @@ final class ClusterInput implements SelectInput {
     }
 
     private Extent getTableExtent(Request request) {
-        List<StreamStatus> streams =
-                listStreams(request).stream().map(ReadStream::status).toList();
-        streams.forEach(stream -> requireReadable(stream, request.span()));
-        long rowsEnd = streams.stream().mapToLong(StreamStatus::rowsEnd).reduce(Timestamps.BEGINNING, Math::max);
+        List<ReadStream> streams = listStreams(request);
+        streams.forEach(stream -> requireReadable(stream, request));
+        long rowsEnd = streams.stream()
+                .mapToLong(stream -> stream.progress().rowsEnd())
+                .reduce(Timestamps.BEGINNING, Math::max);
         long retainedFrom = TrimLimitEntry.findLimit(snapshot, request.table().name());
-        StreamStatus slowest = streams.stream()
+        ReadStream slowest = streams.stream()
                 .filter(ClusterInput::isActive)
-                .min(Comparator.comparingLong(StreamStatus::committedFrontier))
+                .min(Comparator.comparingLong(ReadStream::getFrontier))
                 .orElse(null);
         if (slowest != null) {
             return new Extent(
                     retainedFrom,
-                    slowest.committedFrontier(),
-                    Math.min(rowsEnd, slowest.committedFrontier()),
-                    "the boundary of stream '" + slowest.name() + "'");
+                    slowest.getFrontier(),
+                    Math.min(rowsEnd, slowest.getFrontier()),
+                    "the boundary of stream '" + slowest.definition().name() + "'");
         }
         // As a continuous query does, a SELECT does not wait for a paused stream.
         OptionalLong pausedFrontier = streams.stream()
-                .mapToLong(StreamStatus::committedFrontier)
+                .mapToLong(ReadStream::getFrontier)
                 .filter(frontier -> frontier != Timestamps.END)
                 .max();
         return pausedFrontier.isPresent()
@@ -139,26 +145,28 @@ final class ClusterInput implements SelectInput {
                 : new Extent(retainedFrom, Timestamps.END, rowsEnd, "");
     }
 
-    private static boolean isActive(StreamStatus stream) {
-        return !stream.state().equals("paused") && stream.committedFrontier() != Timestamps.END;
+    private static boolean isActive(ReadStream stream) {
+        return !stream.progress().state().equals("paused") && stream.getFrontier() != Timestamps.END;
     }
 
-    private void requireReadable(StreamStatus stream, Span span) {
-        if (span.to() <= stream.committedFrontier()) {
+    private void requireReadable(ReadStream stream, Request request) {
+        if (request.span().to() <= stream.getFrontier()) {
             return;
         }
-        String subject = "stream '" + stream.name() + "' of table " + stream.table();
-        if (!stream.laterSpans().isEmpty()) {
+        String subject = "stream '" + stream.definition().name() + "' of table "
+                + request.table().name();
+        String region = stream.definition().region();
+        if (stream.progress().firstHole() != null) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
-                    subject + " has the hole " + stream.listHoles().getFirst()
+                    subject + " has the hole " + stream.progress().firstHole()
                             + "; fill or abandon it, or select other streams or earlier times");
         }
-        if (isActive(stream) && !cursor.await(probeRegion(stream.region()))) {
+        if (isActive(stream) && !cursor.await(probeRegion(region))) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
-                    "region " + stream.region() + " is unreachable, so " + subject + " is known only up to "
-                            + Timestamps.format(stream.committedFrontier())
+                    "region " + region + " is unreachable, so " + subject + " is known only up to "
+                            + Timestamps.format(stream.getFrontier())
                             + "; select other streams or earlier times");
         }
     }
@@ -174,17 +182,21 @@ final class ClusterInput implements SelectInput {
                     List<TableEntry.Stream> streams = getCurrentTable(filter.table()).streams().stream()
                             .filter(stream -> matcher.matches(stream.name(), stream.site()))
                             .toList();
-                    List<CompletableFuture<List<StreamStatus>>> answers = streams.stream()
+                    Map<String, CompletableFuture<StreamMethods.Progress>> answers = streams.stream()
                             .map(TableEntry.Stream::region)
                             .distinct()
-                            .map(region -> fetchStatuses(new PartitionId(filter.table(), region)))
-                            .toList();
-                    Map<List<String>, StreamStatus> statuses = new HashMap<>();
-                    answers.forEach(answer -> cursor.await(answer)
-                            .forEach(status -> statuses.put(List.of(status.region(), status.name()), status)));
+                            .collect(Collectors.toMap(
+                                    region -> region,
+                                    region -> fetchStatuses(new PartitionId(filter.table(), region))));
+                    Map<List<String>, StreamMethods.ProgressGroup> statuses = new HashMap<>();
+                    answers.forEach((region, answer) -> cursor.await(answer)
+                            .groups()
+                            .forEach(group ->
+                                    group.names().forEach(name -> statuses.put(List.of(region, name), group))));
                     return streams.stream()
                             .map(stream -> {
-                                StreamStatus status = statuses.get(List.of(stream.region(), stream.name()));
+                                StreamMethods.ProgressGroup status =
+                                        statuses.get(List.of(stream.region(), stream.name()));
                                 if (status == null) {
                                     throw new AustralisException(
                                             AustralisException.Code.UNAVAILABLE,
@@ -197,11 +209,10 @@ final class ClusterInput implements SelectInput {
                 });
     }
 
-    private CompletableFuture<List<StreamStatus>> fetchStatuses(PartitionId id) {
+    private CompletableFuture<StreamMethods.Progress> fetchStatuses(PartitionId id) {
         var _ = probeRegion(id.region());
         PartitionEntry partition = snapshot.get(PartitionEntry.KIND, id.toString());
-        return partitionStatuses.computeIfAbsent(
-                id, _ -> process.submit(() -> storedData.fetchStreamStatuses(partition)));
+        return partitionStatuses.computeIfAbsent(id, _ -> process.submit(() -> storedData.fetchProgress(partition)));
     }
 
     /** A stale copy of the catalog could lack streams. */
@@ -223,7 +234,7 @@ final class ClusterInput implements SelectInput {
         Span span = request.span();
         Map<Map.Entry<String, Long>, List<TableEntry.Stream>> streamsBySource = new LinkedHashMap<>();
         for (ReadStream stream : listStreams(request)) {
-            long end = Math.min(span.to(), stream.status().committedFrontier());
+            long end = Math.min(span.to(), stream.getFrontier());
             if (span.from() < end) {
                 streamsBySource
                         .computeIfAbsent(Map.entry(stream.definition().region(), end), _ -> new ArrayList<>())
