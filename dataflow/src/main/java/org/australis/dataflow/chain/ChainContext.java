@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import java.util.stream.IntStream;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.step.LoopBudget;
@@ -41,6 +42,12 @@ record ChainContext(
     boolean isOwnChain(Route route) {
         return findChain(route)
                 == query.getReplicas(fragment.stage(), fragment.partition()).indexOf(endpoint.name());
+    }
+
+    /** Returns whether a tree with an empty root lacks input that affects its output. */
+    boolean hasLongLookback() {
+        return IntStream.range(0, graph.plan().scans().size())
+                .anyMatch(scan -> graph.computeLookback(scan) > getRetentionNanos());
     }
 
     boolean isLastStage() {

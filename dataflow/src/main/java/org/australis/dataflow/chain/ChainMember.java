@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.WakeupTimer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's part in the lane protocol: it follows the trees that reach it, offers them to its consumers, and may be a head. */
@@ -25,6 +26,7 @@ public final class ChainMember {
     private final LaneSender headSender;
     private final LaneSender stageSender;
     private final HeadRole head;
+    private final WakeupTimer offerTimer;
     private final DemandRule demandRule;
 
     /** Null except in the last stage. */
@@ -33,9 +35,11 @@ public final class ChainMember {
     private final SequencedMap<Long, TreeFollower> followers = new LinkedHashMap<>();
     private LaneMessage.Offer headOffer = LaneMessage.Offer.NONE;
     private LaneMessage.Offer stageOffer = LaneMessage.Offer.NONE;
-    private LaneMessage.Demand demand = LaneMessage.Demand.NONE;
-    private LocalReplica.Condition condition = new LocalReplica.Condition(Timeliness.BLOCKED, true, false, false);
+
+    private LocalReplica.Condition condition =
+            new LocalReplica.Condition(Timeliness.BLOCKED, true, false, false, false);
     private long nextTimeoutCheckNanos;
+    private long nextOfferNanos = Long.MIN_VALUE;
 
     private boolean areOffersStale = true;
     private boolean isUpdateScheduled;
@@ -55,6 +59,7 @@ public final class ChainMember {
         stageSender = new LaneSender(context, this::invalidateOffers);
         head = new HeadRole(context, replica, headSender);
         result = context.isLastStage() ? new HeldOutput(context) : null;
+        offerTimer = new WakeupTimer(context.endpoint().environment(), this::requestUpdate);
         demandRule = new DemandRule(context);
     }
 
@@ -178,6 +183,13 @@ public final class ChainMember {
     /** Returns whether some follower has further events to apply. */
     private boolean runUpdate() {
         if (areOffersStale) {
+            // Each stage passes a change on to several replicas, so without an interval their number would multiply.
+            if (context.getNowNanos() < nextOfferNanos) {
+                offerTimer.requestWakeup(nextOfferNanos);
+                return false;
+            }
+            nextOfferNanos =
+                    context.getNowNanos() + context.endpoint().timeouts().heartbeatIntervalNanos() / 10;
             areOffersStale = false;
             updateOffers();
         }
@@ -222,9 +234,8 @@ public final class ChainMember {
             newDemand = newDemand.addDemand(LaneMessage.Demand.ALL_TREES);
         }
 
-        if (!newDemand.equals(demand)) {
-            demand = newDemand;
-            inputs.sendToAll(demand);
+        for (LaneReceiver receiver : inputs.getReceivers()) {
+            receiver.setDemand(newDemand);
         }
     }
 
@@ -287,7 +298,6 @@ public final class ChainMember {
         @Override
         public void onOpen(LaneReceiver receiver) {
             followers.values().forEach(follower -> receiver.sendMessage(follower.createAcknowledgement()));
-            receiver.sendMessage(demand);
         }
 
         @Override

@@ -2,7 +2,6 @@ package org.australis.dataflow.chain;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
 
 /** Decides which trees a replica of the last stage uses, and when it requests another. */
@@ -36,8 +35,7 @@ final class DemandRule {
     DemandRule(ChainContext context) {
         this.context = context;
         periodNanos = context.endpoint().timeouts().sessionTimeoutNanos();
-        hasLongLookback = IntStream.range(0, context.graph().plan().scans().size())
-                .anyMatch(scan -> context.graph().computeLookback(scan) > context.getRetentionNanos());
+        hasLongLookback = context.hasLongLookback();
     }
 
     /** Keeps the best of {@code viableTrees}, and requests one on a best route of {@code offer} that none of them covers. */

@@ -11,6 +11,9 @@ import org.australis.core.io.Clock;
 
 /** The recent events of one tree as a producer emits them, with the position of each consumer. */
 public final class EventLog {
+    /** With short queues, a slow stage makes the head late, which then takes longer steps or skips. */
+    static final int MAX_QUEUED_EVENT_COUNT = 12;
+
     /** Bounds the events that the logs of one node keep for consumers that are behind or not connected. */
     static final class Memory {
         private final long quotaBytes;
@@ -18,12 +21,12 @@ public final class EventLog {
         private int logCount;
 
         Memory(long heapBytes) {
-            quotaBytes = heapBytes / 16;
+            quotaBytes = heapBytes / 64;
         }
 
         /** Returns how many bytes of one tree a consumer gets beyond those that it has acknowledged. */
         long getWindowBytes() {
-            return quotaBytes / 32;
+            return quotaBytes / 8;
         }
     }
 
@@ -34,7 +37,7 @@ public final class EventLog {
         final LongArrayFIFOQueue unacknowledgedSizes = new LongArrayFIFOQueue();
         long unacknowledgedBytes;
         long nextSequence;
-        boolean isActive = true;
+        LaneMessage.Flow flow = LaneMessage.Flow.OPEN;
     }
 
     private final Memory memory;
@@ -58,13 +61,14 @@ public final class EventLog {
         appendListener.run();
     }
 
-    /** Returns false while the producer must pause, because all connected replicas of some consumer are a window behind. */
+    /** Returns false while the producer must pause, because all connected replicas of some consumer are behind. */
     public boolean isWritable() {
+        long neededSequence = findNeededSequence();
         long unsentBytes = 0;
-        for (long sequence = findNeededSequence(); sequence < getEndSequence(); sequence++) {
+        for (long sequence = neededSequence; sequence < getEndSequence(); sequence++) {
             unsentBytes += getEntry(sequence).byteCount();
         }
-        return unsentBytes < memory.getWindowBytes() / 4;
+        return getEndSequence() - neededSequence < MAX_QUEUED_EVENT_COUNT && unsentBytes < memory.getWindowBytes() / 4;
     }
 
     void addSubscriber(LaneSender.Subscriber subscriber) {
@@ -81,9 +85,9 @@ public final class EventLog {
     }
 
     /** {@code sequence} is beyond what was sent if the subscriber has those events from another replica. */
-    void recordAcknowledgement(LaneSender.Subscriber subscriber, long sequence, boolean isActive) {
+    void recordAcknowledgement(LaneSender.Subscriber subscriber, long sequence, LaneMessage.Flow flow) {
         Cursor cursor = getCursor(subscriber);
-        cursor.isActive = isActive;
+        cursor.flow = flow;
         while (cursor.unacknowledgedSizes.size() > Math.max(0, cursor.nextSequence - sequence)) {
             cursor.unacknowledgedBytes -= cursor.unacknowledgedSizes.dequeueLong();
         }
@@ -93,7 +97,7 @@ public final class EventLog {
     /** Sends {@code subscriber} its next events, as far as its window and its connection allow. */
     void sendEvents(long treeId, LaneSender.Subscriber subscriber) {
         Cursor cursor = getCursor(subscriber);
-        while (cursor.isActive
+        while (cursor.flow == LaneMessage.Flow.OPEN
                 && cursor.nextSequence >= firstSequence
                 && cursor.nextSequence < getEndSequence()
                 && cursor.unacknowledgedBytes < memory.getWindowBytes()
@@ -126,7 +130,7 @@ public final class EventLog {
     private long findNeededSequence() {
         Map<PlanFragment, Long> sequencesByConsumer = new TreeMap<>();
         cursors.forEach((subscriber, cursor) -> {
-            if (cursor.nextSequence >= firstSequence && cursor.isActive) {
+            if (cursor.nextSequence >= firstSequence && cursor.flow != LaneMessage.Flow.CLOSED) {
                 sequencesByConsumer.merge(subscriber.getFragment(), cursor.nextSequence, Math::max);
             }
         });

@@ -30,7 +30,7 @@ final class HeadRole {
     private final LaneSender sender;
     private final Route ownRoute;
 
-    /** Bounds a round trip through the chain: a tree outlasts its last use by this, and is not started twice within it. */
+    /** Bounds a round trip through the chain: a tree outlasts its last use by this, and a request starts one tree within it. */
     private final long demandTimeoutNanos;
 
     private final List<OwnTree> trees = new ArrayList<>();
@@ -102,11 +102,14 @@ final class HeadRole {
             mainTree = null;
             isMainTreeAbandoned = false;
         } else if (mainTree == null || !trees.contains(mainTree)) {
-            isMainTreeAbandoned &= !demand.needsHistory();
+            isMainTreeAbandoned &= !(demand.needsHistory() && condition.lacksInput());
             mainTree = condition.timeliness() == Timeliness.BLOCKED && !isMainTreeAbandoned
                     ? findOrStartTree(ownRoute, true)
                     : null;
-        } else if (context.getNowNanos() - mainTree.lastUseNanos > context.getRetentionNanos()) {
+        } else if (context.getNowNanos() - mainTree.lastUseNanos
+                > (condition.lacksInput() || demand.usedTreeIds().isEmpty()
+                        ? context.getRetentionNanos()
+                        : demandTimeoutNanos)) {
             mainTree = null;
             isMainTreeAbandoned = true;
         }
@@ -117,7 +120,7 @@ final class HeadRole {
         for (OwnTree own : trees) {
             if (own.tree.route().equals(route)
                     && own.tree.hasStableRoot() == hasStableRoot
-                    && now - own.creationNanos <= demandTimeoutNanos) {
+                    && now - own.creationNanos <= (hasStableRoot ? context.getSlackNanos() : demandTimeoutNanos)) {
                 return own;
             }
         }

@@ -58,7 +58,8 @@ final class LaneCodec {
                         reader.readBoolean(),
                         reader.readLong());
             case ACKNOWLEDGEMENT ->
-                new LaneMessage.Acknowledgement(reader.readLong(), reader.readVarLong(), reader.readBoolean());
+                new LaneMessage.Acknowledgement(
+                        reader.readLong(), reader.readVarLong(), reader.readEnum(LaneMessage.Flow.values()));
             case OFFER ->
                 new LaneMessage.Offer(
                         reader.readEnum(Timeliness.values()),
@@ -92,7 +93,7 @@ final class LaneCodec {
                 MessageHeader.writeType(writer, Type.ACKNOWLEDGEMENT);
                 writer.writeLong(acknowledgement.treeId());
                 writer.writeVarLong(acknowledgement.nextSequence());
-                writer.writeBoolean(acknowledgement.isActive());
+                writer.writeEnum(acknowledgement.flow());
             }
             case LaneMessage.Offer offer -> {
                 MessageHeader.writeType(writer, Type.OFFER);

@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
@@ -37,9 +38,11 @@ sealed interface LaneMessage {
             return new Demand(
                     Stream.concat(usedTreeIds.stream(), other.usedTreeIds.stream())
                             .distinct()
+                            .sorted()
                             .toList(),
                     Stream.concat(requests.stream(), other.requests.stream())
                             .distinct()
+                            .sorted(Comparator.comparing(Route::toString))
                             .toList(),
                     needsAllTrees || other.needsAllTrees,
                     needsHistory || other.needsHistory,
@@ -47,8 +50,18 @@ sealed interface LaneMessage {
         }
     }
 
-    /** The consumer needs no event of a tree before {@code nextSequence}. It gets events only while it {@code isActive}. */
-    record Acknowledgement(long treeId, long nextSequence, boolean isActive) implements LaneMessage {}
+    /** The consumer needs no event of a tree before {@code nextSequence}. */
+    record Acknowledgement(long treeId, long nextSequence, Flow flow) implements LaneMessage {}
+
+    /** What a producer does with the further events of a tree. The ordinals are part of the wire format. */
+    enum Flow {
+        /** It sends them. */
+        OPEN,
+        /** It holds them, and pauses unless another replica of the consumer takes them. */
+        CONGESTED,
+        /** It neither sends them nor waits. */
+        CLOSED
+    }
 
     /**
      * The producer's condition. It holds until the next one.

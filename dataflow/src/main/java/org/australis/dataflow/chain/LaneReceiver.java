@@ -12,7 +12,7 @@ import org.australis.transport.session.TrafficClass;
 final class LaneReceiver implements SessionHandler {
     /** The consumer. */
     interface Listener {
-        /** The producer knows neither the consumer's demand nor its position in any tree. */
+        /** The producer does not know the consumer's position in any tree. */
         void onOpen(LaneReceiver receiver);
 
         /** The result of {@link #getOffer} may have changed. Events of {@code trees} may follow. */
@@ -30,6 +30,8 @@ final class LaneReceiver implements SessionHandler {
     private LaneCodec codec;
     private LaneMessage.Offer offer = LaneMessage.Offer.NONE;
     private long committedFrontier = Timestamps.END;
+    private LaneMessage.Demand demand = LaneMessage.Demand.NONE;
+    private LaneMessage.Demand sentDemand = LaneMessage.Demand.NONE;
     private boolean isReachable;
 
     LaneReceiver(ChainContext context, PlanFragment producer, boolean isHead, String node, Listener listener) {
@@ -65,6 +67,12 @@ final class LaneReceiver implements SessionHandler {
         codec.sendMessage(message);
     }
 
+    /** Sends {@code newDemand} once the connection has credit, unless a later one replaces it first. */
+    void setDemand(LaneMessage.Demand newDemand) {
+        demand = newDemand;
+        onWritable(session);
+    }
+
     void close() {
         session.close();
     }
@@ -74,6 +82,16 @@ final class LaneReceiver implements SessionHandler {
         codec = new LaneCodec(session);
         codec.sendMessage(subscription);
         listener.onOpen(this);
+        sentDemand = LaneMessage.Demand.NONE;
+        onWritable(session);
+    }
+
+    @Override
+    public void onWritable(Session writable) {
+        if (!demand.equals(sentDemand) && session.isWritable()) {
+            sentDemand = demand;
+            codec.sendMessage(demand);
+        }
     }
 
     @Override

@@ -37,10 +37,12 @@ final class LaneSender {
             if (message instanceof LaneMessage.Demand newDemand) {
                 demand = newDemand;
                 updateDemand();
-            } else if (message instanceof LaneMessage.Acknowledgement(long treeId, long nextSequence, boolean isActive)
+            } else if (message
+                            instanceof
+                            LaneMessage.Acknowledgement(long treeId, long nextSequence, LaneMessage.Flow flow)
                     && logs.containsKey(treeId)
                     && !isPeer()) {
-                logs.get(treeId).recordAcknowledgement(this, nextSequence, isActive);
+                logs.get(treeId).recordAcknowledgement(this, nextSequence, flow);
                 context.requestUpdate();
             }
         }
@@ -98,6 +100,7 @@ final class LaneSender {
 
     private final ChainContext context;
     private final Runnable demandListener;
+    private final long retentionNanos;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Map<Long, EventLog> logs = new LinkedHashMap<>();
     private LaneMessage.Demand totalDemand = LaneMessage.Demand.NONE;
@@ -105,6 +108,9 @@ final class LaneSender {
     LaneSender(ChainContext context, Runnable demandListener) {
         this.context = context;
         this.demandListener = demandListener;
+        retentionNanos = context.hasLongLookback()
+                ? context.getRetentionNanos()
+                : context.endpoint().timeouts().sessionTimeoutNanos();
     }
 
     Subscriber addSubscriber(Session session, PlanFragment fragment) {
@@ -146,11 +152,11 @@ final class LaneSender {
     /** Sends each subscriber {@code offer} if it is new, and the next events of its trees. */
     void sendTrees(LaneMessage.Offer offer) {
         for (Subscriber subscriber : subscribers) {
-            if (!subscriber.isPeer()) {
+            if (!subscriber.isPeer() && subscriber.isWritable()) {
                 subscriber.sendTrees(offer);
             }
         }
-        logs.values().forEach(log -> log.expireEvents(context.getRetentionNanos()));
+        logs.values().forEach(log -> log.expireEvents(retentionNanos));
     }
 
     void sendCommittedFrontier(long frontier) {

@@ -28,8 +28,10 @@ public interface LocalReplica {
      * @param isStalled see {@code StageOutput.isStalled}
      * @param hasScanInput whether some source's input reaches the scans that it would run as a head
      * @param hasAllInput whether the stable lane has all input that it will ever read
+     * @param lacksInput whether overdue input has not become stable
      */
-    record Condition(Timeliness timeliness, boolean isStalled, boolean hasScanInput, boolean hasAllInput) {}
+    record Condition(
+            Timeliness timeliness, boolean isStalled, boolean hasScanInput, boolean hasAllInput, boolean lacksInput) {}
 
     Condition getCondition();
 

@@ -38,6 +38,7 @@ final class TreeFollower {
     private final long creationNanos;
     private State state = State.IDLE;
     private boolean isStandby;
+    private LaneMessage.Flow flow = LaneMessage.Flow.OPEN;
     private long nextSequence;
     private long unacknowledgedBytes;
     private long lastOfferNanos;
@@ -97,7 +98,9 @@ final class TreeFollower {
 
     LaneMessage.Acknowledgement createAcknowledgement() {
         return new LaneMessage.Acknowledgement(
-                tree.id(), hasEnded() ? Long.MAX_VALUE : nextSequence, !hasEnded() && !isStandby);
+                tree.id(),
+                hasEnded() ? Long.MAX_VALUE : nextSequence,
+                hasEnded() || isStandby ? LaneMessage.Flow.CLOSED : flow);
     }
 
     /** Ignores an event that another replica of {@code sender} has delivered. */
@@ -105,6 +108,7 @@ final class TreeFollower {
         ArrayDeque<LaneMessage.Event> inbox = inboxesBySender.get(sender);
         if (inbox != null && event.sequence() == nextSequence + inbox.size()) {
             inbox.add(event);
+            acknowledgeEvents();
             context.requestUpdate();
         } else if (inbox != null && event.sequence() > nextSequence + inbox.size()) {
             refuseTree("the events before " + event.sequence() + " are missing");
@@ -207,11 +211,22 @@ final class TreeFollower {
             isFirstSender = false;
         }
         nextSequence++;
-        if (unacknowledgedBytes >= context.logMemory().getWindowBytes() / 4) {
+        acknowledgeEvents();
+        return allRows;
+    }
+
+    private void acknowledgeEvents() {
+        int queuedCount = Integer.MAX_VALUE;
+        for (ArrayDeque<LaneMessage.Event> inbox : inboxesBySender.values()) {
+            queuedCount = Math.min(queuedCount, inbox.size());
+        }
+        int maxCount = EventLog.MAX_QUEUED_EVENT_COUNT / (flow == LaneMessage.Flow.OPEN ? 1 : 2);
+        LaneMessage.Flow newFlow = queuedCount < maxCount ? LaneMessage.Flow.OPEN : LaneMessage.Flow.CONGESTED;
+        if (newFlow != flow || unacknowledgedBytes >= context.logMemory().getWindowBytes() / 4) {
+            flow = newFlow;
             unacknowledgedBytes = 0;
             inputs.sendToAll(createAcknowledgement());
         }
-        return allRows;
     }
 
     private String getName() {

@@ -237,7 +237,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     @Override
     public Condition getCondition() {
-        return new Condition(getTimeliness(), output.isStalled(), hasScanInput, hasAllInput());
+        return new Condition(getTimeliness(), output.isStalled(), hasScanInput, hasAllInput(), lacksInput());
     }
 
     private Timeliness getTimeliness() {
@@ -246,11 +246,15 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         }
         long overdueFrontier = union.getTimeline().getOverdueFrontier();
         Lane stable = lanes.getStableLane();
-        return union.getStableFrontier() < overdueFrontier
+        return lacksInput()
                         || stable.getState() == Lane.State.FETCHING
                         || Timestamps.add(stable.getFrontier(), LaneSet.HORIZON) < overdueFrontier
                 ? Timeliness.BLOCKED
                 : Timeliness.DELAYED;
+    }
+
+    private boolean lacksInput() {
+        return union.getStableFrontier() < union.getTimeline().getOverdueFrontier();
     }
 
     private boolean hasAllInput() {
@@ -285,7 +289,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
                 : LaneOperators.createEmpty(
                         scanProgram, outputFrom, Timestamps.subtract(outputFrom, getWarmUpDuration()));
         trees.removeIf(ScanLanes::hasEnded);
-        trees.add(new ScanLanes(context, query, timeline, root, outputFrom, hasStableRoot, log, output));
+        trees.add(new ScanLanes(this, root, outputFrom, hasStableRoot, log));
         return trees.getLast();
     }
 

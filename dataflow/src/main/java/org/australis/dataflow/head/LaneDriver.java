@@ -142,7 +142,8 @@ final class LaneDriver implements StepExecutor.Listener {
                 policy.monitorCatchUp(
                         resultFrontier,
                         isStandby() ? Timestamps.BEGINNING : union.getStableFrontier(),
-                        executor.getLiveNanos());
+                        executor.getLiveNanos(),
+                        union.getHooks().isReplayWaiting(lanes.getStableLane()));
             }
             boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {

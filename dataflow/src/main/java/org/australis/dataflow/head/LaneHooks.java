@@ -39,6 +39,11 @@ interface LaneHooks {
 
     default void onDiscard(Lane lane) {}
 
+    /** Returns whether the correction waits for input, and not for processing time. */
+    default boolean isReplayWaiting(Lane stableLane) {
+        return stableLane.isBetweenSteps();
+    }
+
     /** Returns the stable frontier of the query's result, given that of the stable lane, or {@code BEGINNING} if it is not known. */
     default long getResultFrontier(long stableFrontier) {
         return stableFrontier;

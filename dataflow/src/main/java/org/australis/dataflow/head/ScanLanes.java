@@ -13,7 +13,6 @@ import org.australis.dataflow.chain.PlanGraph;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.OriginTimeline;
-import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.engine.plan.OutputGrid;
@@ -38,6 +37,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private final SUnion union;
     private final LaneDriver driver;
     private final LaneSet lanes;
+    private final LaneSet replicaLanes;
     private final Runnable tickListener;
     private final long rootTime;
     private final Map<Lane, AnnouncedLane> announcedLanes = new HashMap<>();
@@ -49,16 +49,11 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private boolean isClosed;
 
     /** {@code root} has output from {@code outputFrom} on. Unless {@code hasStableRoot}, it lacks all earlier input. */
-    ScanLanes(
-            HeadContext context,
-            DeployedQuery query,
-            OriginTimeline timeline,
-            LaneOperators root,
-            long outputFrom,
-            boolean hasStableRoot,
-            EventLog log,
-            StageOutput output) {
-        this.context = context;
+    ScanLanes(Head replica, LaneOperators root, long outputFrom, boolean hasStableRoot, EventLog log) {
+        context = replica.context;
+        replicaLanes = replica.lanes;
+        DeployedQuery query = replica.query;
+        OriginTimeline timeline = replica.union.getTimeline();
         this.log = log;
         graph = new PlanGraph(query.getEntry().plan());
         rootTime = root.getStageCursor();
@@ -76,7 +71,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 program,
                 OutputGrid.find(graph.plan()),
                 new LaneState(new Lane(program.getMaxLookback(), rootTime, outputFrom), root, 0),
-                output,
+                replica.output,
                 new ScanErrorCounter());
         lanes = driver.getStates().getLanes();
         announcedLanes.put(
@@ -129,6 +124,11 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     @Override
     public long getResultFrontier(long stableFrontier) {
         return resultFrontier;
+    }
+
+    @Override
+    public boolean isReplayWaiting(Lane root) {
+        return replicaLanes.isStableLaneLate() && replicaLanes.getStableLane().isBetweenSteps();
     }
 
     @Override

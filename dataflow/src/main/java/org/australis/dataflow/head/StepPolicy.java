@@ -127,7 +127,7 @@ final class StepPolicy {
      * Detects a correction that cannot end: no input is absent any more, no tentative output can be confirmed because its lookback
      * lacks input, and the processing time does not suffice for two lanes.
      */
-    void monitorCatchUp(long stableFrontier, long committedFrontier, long liveStepNanos) {
+    void monitorCatchUp(long stableFrontier, long committedFrontier, long liveStepNanos, boolean isWaitingForInput) {
         Lane foremost = lanes.getForemostLane();
 
         if (foremost.getLookbackStart() > stableFrontier
@@ -140,7 +140,7 @@ final class StepPolicy {
                     clock.monotonicNanos(),
                     Timestamps.subtract(foremost.getFrontier(), stableFrontier),
                     liveStepNanos,
-                    lanes.getStableLane().isBetweenSteps());
+                    isWaitingForInput);
         }
     }
 
