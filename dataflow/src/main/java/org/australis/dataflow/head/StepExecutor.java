@@ -137,8 +137,8 @@ final class StepExecutor {
             return;
         }
         listener.prepareChunk(step);
-        long estimatedNanos = getCost(request).estimateNanos(step.getRowCount());
-        if (loopBudget.canRunStep(estimatedNanos)) {
+        long estimatedNanos = getCost(request).estimateTypicalNanos(step.getRowCount());
+        if (loopBudget.canRunStep(getCost(request).estimateNanos(step.getRowCount()))) {
             releaseSlot(backlogSlot);
             runOnLoop(request);
         } else if (backlogSlot != null) {

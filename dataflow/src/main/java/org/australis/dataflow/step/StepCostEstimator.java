@@ -9,13 +9,27 @@ public final class StepCostEstimator {
     private double peakRowCount = MIN_ROW_COUNT;
     private double peakNanos;
 
+    /** The second largest of the decayed durations. */
+    private double typicalNanos;
+
+    /** Returns an estimate that is rarely too low. */
     public long estimateNanos(int rowCount) {
-        double growth = Math.max(1, rowCount / peakRowCount);
-        return (long) (Math.max(peakNanos, MIN_ROW_COUNT * MIN_NANOS_PER_ROW) * growth * growth);
+        return scaleDuration(peakNanos, rowCount);
+    }
+
+    /** Ignores a single long step, since a pause of the process extends all that are running. */
+    public long estimateTypicalNanos(int rowCount) {
+        return scaleDuration(typicalNanos, rowCount);
     }
 
     public void recordStep(int rowCount, long nanos) {
         peakRowCount = Math.max(Math.max(MIN_ROW_COUNT, rowCount), DECAY_FACTOR * peakRowCount);
+        typicalNanos = Math.max(DECAY_FACTOR * typicalNanos, Math.min((double) nanos, DECAY_FACTOR * peakNanos));
         peakNanos = Math.max((double) nanos, DECAY_FACTOR * peakNanos);
+    }
+
+    private long scaleDuration(double nanos, int rowCount) {
+        double growth = Math.max(1, rowCount / peakRowCount);
+        return (long) (Math.max(nanos, MIN_ROW_COUNT * MIN_NANOS_PER_ROW) * growth * growth);
     }
 }
