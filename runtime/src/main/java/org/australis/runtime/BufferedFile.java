@@ -71,6 +71,8 @@ final class BufferedFile implements Storage.File {
     private boolean dirty = true;
 
     private int pendingSyncCount;
+private WriteBuffer.@Nullable PendingAppend lastAppend;
+private long lastAppendOffset;
     private long replacementCount;
     private long prefetchedPosition;
     private byte @Nullable [] prefetchedBytes;
@@ -234,7 +236,7 @@ final class BufferedFile implements Storage.File {
             store(size, bytes, offset, length, _ -> {});
         } else {
             awaitCapacity(length);
-            store(size, bytes, offset, length, extent -> queue.submit(extent.length(), () -> appendExtent(extent)));
+            store(size, bytes, offset, length, this::queueAppend);
         }
         size += length;
     }
@@ -361,7 +363,17 @@ final class BufferedFile implements Storage.File {
         }
     }
 
-    private void appendExtent(WriteBuffer.Extent extent) {
+    /** Consecutive appends share a system call. The operation of a joined one only accounts for its bytes. */
+private void queueAppend(WriteBuffer.Extent extent) {
+if (lastAppend != null && lastAppendOffset == queue.getSubmittedOffset() && lastAppend.tryExtend(extent)) {
+lastAppendOffset = queue.submit(extent.length(), () -> {});
+} else {
+WriteBuffer.PendingAppend append = new WriteBuffer.PendingAppend(extent);
+lastAppend = append;
+lastAppendOffset = queue.submit(extent.length(), () -> appendExtent(append.sealExtent()));
+} }
+
+private void appendExtent(WriteBuffer.Extent extent) {
         extent.copyTo(extent.position(), context.transferBuffer(), 0, extent.length());
         getDiskFile().append(context.transferBuffer(), 0, extent.length());
     }
