@@ -11,6 +11,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [astronomy-functions](astronomy-functions.md) | Astronomy functions and regular expressions |
 | [backlog-priority](backlog-priority.md) | Backlog runs on spare capacity |
 | [backlog-transfer](backlog-transfer.md) | An ingest backlog is compressed, striped, and yields to live segments |
+| [bulk-commit](bulk-commit.md) | A backlog costs per byte |
 | [baseline](baseline.md) | The baseline |
 | [calcite-front-end](calcite-front-end.md) | How much of Calcite to use |
 | [catalog-large-values](catalog-large-values.md) | Large catalog values as small entries |

@@ -71,8 +71,8 @@ final class BufferedFile implements Storage.File {
     private boolean dirty = true;
 
     private int pendingSyncCount;
-private WriteBuffer.@Nullable PendingAppend lastAppend;
-private long lastAppendOffset;
+    private WriteBuffer.@Nullable PendingAppend lastAppend;
+    private long lastAppendOffset;
     private long replacementCount;
     private long prefetchedPosition;
     private byte @Nullable [] prefetchedBytes;
@@ -364,16 +364,17 @@ private long lastAppendOffset;
     }
 
     /** Consecutive appends share a system call. The operation of a joined one only accounts for its bytes. */
-private void queueAppend(WriteBuffer.Extent extent) {
-if (lastAppend != null && lastAppendOffset == queue.getSubmittedOffset() && lastAppend.tryExtend(extent)) {
-lastAppendOffset = queue.submit(extent.length(), () -> {});
-} else {
-WriteBuffer.PendingAppend append = new WriteBuffer.PendingAppend(extent);
-lastAppend = append;
-lastAppendOffset = queue.submit(extent.length(), () -> appendExtent(append.sealExtent()));
-} }
+    private void queueAppend(WriteBuffer.Extent extent) {
+        if (lastAppend != null && lastAppendOffset == queue.getSubmittedOffset() && lastAppend.tryExtend(extent)) {
+            lastAppendOffset = queue.submit(extent.length(), () -> {});
+        } else {
+            WriteBuffer.PendingAppend append = new WriteBuffer.PendingAppend(extent);
+            lastAppend = append;
+            lastAppendOffset = queue.submit(extent.length(), () -> appendExtent(append.sealExtent()));
+        }
+    }
 
-private void appendExtent(WriteBuffer.Extent extent) {
+    private void appendExtent(WriteBuffer.Extent extent) {
         extent.copyTo(extent.position(), context.transferBuffer(), 0, extent.length());
         getDiskFile().append(context.transferBuffer(), 0, extent.length());
     }

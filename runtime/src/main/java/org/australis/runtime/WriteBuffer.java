@@ -29,23 +29,37 @@ final class WriteBuffer {
     }
 
     /** A queued append, which the event loop may extend until the writer has started it. */
-static final class PendingAppend {
-private Extent extent;
-private boolean isSealed;
+    static final class PendingAppend {
+        private Extent extent;
+        private boolean isSealed;
 
-PendingAppend(Extent extent) { this.extent = extent; }
+        PendingAppend(Extent extent) {
+            this.extent = extent;
+        }
 
-/** {@code next} must continue the same file. */
-synchronized boolean tryExtend(Extent next) {
-if (isSealed || !next.page().equals(extent.page()) || next.pageOffset() != extent.pageOffset() + extent.length()) { return false; }
-extent = new Extent(extent.index(), extent.position(), extent.page(), extent.pageOffset(), extent.length() + next.length());
-return true;
-}
+        /** {@code next} must continue the same file. */
+        synchronized boolean tryExtend(Extent next) {
+            if (isSealed
+                    || !next.page().equals(extent.page())
+                    || next.pageOffset() != extent.pageOffset() + extent.length()) {
+                return false;
+            }
+            extent = new Extent(
+                    extent.index(),
+                    extent.position(),
+                    extent.page(),
+                    extent.pageOffset(),
+                    extent.length() + next.length());
+            return true;
+        }
 
-synchronized Extent sealExtent() { isSealed = true; return extent; }
-}
+        synchronized Extent sealExtent() {
+            isSealed = true;
+            return extent;
+        }
+    }
 
-/** A unit of allocation and of eviction. */
+    /** A unit of allocation and of eviction. */
     static final class Page {
         private final ByteBuffer bytes = ByteBuffer.allocateDirect(PAGE_BYTES);
         private final List<Extent> extents = new ArrayList<>();

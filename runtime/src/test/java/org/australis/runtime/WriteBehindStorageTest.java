@@ -190,6 +190,25 @@ class WriteBehindStorageTest {
     }
 
     @Test
+    void aPreparedReadJoinsStoredAndUnwrittenBytesWithoutTheWriter() throws Exception {
+        byte[] bytes = createBytes(30_000);
+        Files.write(root.resolve("old"), Arrays.copyOf(bytes, 10_000));
+        storage.close();
+        storage = openStorage();
+        disk.stall();
+        Storage.File file = storage.open("old");
+        file.append(bytes, 10_000, 10_000);
+        file.append(bytes, 20_000, 10_000);
+
+        assertThat(storage.prepareRead("old", 100, 900).resultNow().get())
+                .isEqualTo(Arrays.copyOfRange(bytes, 100, 1000));
+        assertThat(storage.prepareRead("old", 0, 30_000).resultNow().get()).isEqualTo(bytes);
+        disk.resume();
+        awaitSync(file);
+        assertThat(root.resolve("old")).hasBinaryContent(bytes);
+    }
+
+    @Test
     void aPrefetchSurvivesAChangeOfTheSyncMarker() throws Exception {
         byte[] bytes = createBytes(10_000);
         Files.write(root.resolve("old"), bytes);

@@ -96,7 +96,10 @@ final class BacklogQueue {
     /** A member that is not the primary logs nothing, so it answers at once. */
     private long getAvailableBytes() {
         Primary primary = member.getPrimary();
-        return primary == null ? Long.MAX_VALUE : window.getAvailableBytes(primary.isReplicating());
+        if (primary == null) {
+            return Long.MAX_VALUE;
+        }
+        return member.isCongested() ? 0 : window.getAvailableBytes(primary.isReplicating());
     }
 
     private void admitSegments() {

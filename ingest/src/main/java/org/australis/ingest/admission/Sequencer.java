@@ -126,6 +126,10 @@ public final class Sequencer {
                     logged.getStream(pausedStreams.nextSetBit(0)),
                     "the stream is paused");
         }
+        if (member.isCongested()) {
+            return new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "the write queue of the primary is full");
+        }
         if (segment.rowCount() > 0
                 && member.getDiskSpace() != DiskSpace.AMPLE
                 && (member.getDiskSpace() == DiskSpace.FULL

@@ -183,6 +183,10 @@ public final class Chunk {
         return summary == null ? ChunkSummary.compute(entries) : summary;
     }
 
+    boolean mayHaveRowsIn(long from, long to) {
+        return summary == null ? getTimeIndex().hasSegmentIn(entries, from, to) : summary.mayHaveRowsIn(from, to);
+    }
+
     /** Returns the summary, or null if the chunk is not sealed. */
     @Nullable
     ChunkSummary getSummary() {

@@ -382,7 +382,7 @@ public final class EntryLog {
     /** Returns the first index of the newest chunk that may have rows in {@code [from, to)}, or 0. */
     long findLastChunkWithRows(long from, long to) {
         return listChunksFrom(from).stream()
-                .filter(chunk -> chunk.computeSummary().mayHaveRowsIn(from, to))
+                .filter(chunk -> chunk.mayHaveRowsIn(from, to))
                 .mapToLong(Chunk::getFirstIndex)
                 .findFirst()
                 .orElse(0);

@@ -27,6 +27,18 @@ final class TimeIndex {
         }
     }
 
+    /** Returns whether one of the indexed {@code entries} may have rows in {@code [from, to)}. */
+    boolean hasSegmentIn(List<LogEntry> entries, long from, long to) {
+        for (int offset = 0; offset < entryCount; offset++) {
+            if (!mayHaveRowsIn(offset, from, to)) {
+                offset |= PAGE_ENTRY_COUNT - 1;
+            } else if (entries.get(offset) instanceof LogEntry.Segment segment && segment.mayHaveRowsIn(from, to)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether an entry on the page of {@code offset} may have rows in {@code [from, to)}. */
     boolean mayHaveRowsIn(int offset, long from, long to) {
         int page = offset / PAGE_ENTRY_COUNT;

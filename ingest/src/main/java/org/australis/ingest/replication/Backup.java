@@ -1,5 +1,7 @@
 package org.australis.ingest.replication;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.australis.core.AustralisException;
@@ -72,6 +74,7 @@ final class Backup {
             throw AustralisException.corrupt("entry " + append.index() + " of round " + append.round()
                     + " does not follow the last index " + log.getLastIndex());
         }
+        requireCapacity();
         replica.append(append.entry(), null, originNanos);
         queueNanos = Math.max(
                 0, Timestamps.subtract(session.getFrameAgeNanos(), peers.getFrameAgeNanos(session.getPeerName())));
@@ -79,6 +82,7 @@ final class Backup {
     }
 
     void handleBlock(EntryBlock block) {
+        requireCapacity();
         earlyBlocks.put(block.firstIndex(), block);
         for (EntryBlock next = takeNextBlock(); next != null; next = takeNextBlock()) {
             RecordBlock records = next.decodeRecords();
@@ -112,6 +116,13 @@ final class Backup {
 
     void close() {
         closed = true;
+    }
+
+    /** The exception ends the round. The next one begins with a sync, so the primary sends nothing until the queue has drained. */
+    private void requireCapacity() {
+        if (replica.endpoint.storage().isCongested()) {
+            throw new UncheckedIOException(new IOException("the write queue is full"));
+        }
     }
 
     private @Nullable EntryBlock takeNextBlock() {

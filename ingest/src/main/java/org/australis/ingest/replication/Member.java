@@ -140,6 +140,11 @@ public final class Member {
         return replica.getDiskSpace();
     }
 
+    /** Returns whether so many writes wait for the disk that this member stores no more input. The sources keep it meanwhile. */
+    public boolean isCongested() {
+        return replica.endpoint.storage().isCongested();
+    }
+
     /** Returns whether scans should read from this node. They should not if only other members have disk space. */
     public boolean isReadable() {
         return isMember() ? !replica.isDiskFull() || findFirstUsableMember() == null : isStandby();
@@ -168,7 +173,7 @@ public final class Member {
 
     /** Makes a live segment readable here, without logging it. {@code decodedRows} are its rows if the caller has them. */
     public void storeOffer(EncodedEntry entry, @Nullable Batch decodedRows, long originNanos) {
-        if (acceptsOffers() && replica.getDiskSpace() == DiskSpace.AMPLE) {
+        if (acceptsOffers() && !isCongested() && replica.getDiskSpace() == DiskSpace.AMPLE) {
             replica.store.offer(entry, decodedRows, originNanos);
         }
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class OfferBuffer {
     private final SequencedMap<LogEntry.Segment, SegmentRows> offers = new LinkedHashMap<>();
     private long byteCount;
 
+    /** No offer begins before it, so an older entry of a backlog needs no search. */
+    private long minFrom;
+
     OfferBuffer(OfferLog overflow, long maxBytes) {
         this.overflow = overflow;
         this.maxBytes = maxBytes;
@@ -32,6 +36,8 @@ final class OfferBuffer {
         while (byteCount >= maxBytes) {
             spillOffer(offers.firstEntry().getValue());
         }
+        minFrom = Math.min(
+                offers.isEmpty() ? Timestamps.END : minFrom, offer.segment().from());
         offers.put(offer.segment(), offer);
         byteCount += computeWeight(offer);
     }
@@ -39,7 +45,9 @@ final class OfferBuffer {
     /** Returns the decoded rows of an offer that has the same bytes as {@code entry}, or null. */
     @Nullable
     Batch findRows(EncodedEntry entry) {
-        SegmentRows offer = entry.entry() instanceof LogEntry.Segment segment ? offers.get(segment) : null;
+        SegmentRows offer = entry.entry() instanceof LogEntry.Segment segment && segment.to() > minFrom
+                ? offers.get(segment)
+                : null;
         return offer != null && Arrays.equals(offer.encoded().bytes(), entry.bytes())
                 ? offer.rows().findDecodedBatch()
                 : null;
@@ -57,7 +65,7 @@ final class OfferBuffer {
      * in another way move to the overflow, which compares them.
      */
     void releaseLogged(LogEntry.Segment logged) {
-        if (offers.isEmpty() || removeOffer(logged)) {
+        if (offers.isEmpty() || logged.to() <= minFrom || removeOffer(logged)) {
             return;
         }
         offers.values().stream()

@@ -26,6 +26,9 @@ final class OfferLog {
     private final List<Coverage> coverages = new ArrayList<>();
     private long firstIndex = 1;
 
+    /** No offer begins before it. */
+    private long minFrom = Timestamps.END;
+
     OfferLog(Environment environment, String path, long maxChunkBytes) {
         environment.storage().delete(path);
         rows = new RowLog(
@@ -49,6 +52,7 @@ final class OfferLog {
 
     void add(LogEntry.Segment segment, EncodedEntry encoded, @Nullable Batch decodedRows) {
         rows.append(encoded, decodedRows);
+        minFrom = Math.min(minFrom, segment.from());
         segment.streams().stream().forEach(stream -> getCoverage(stream).add(segment.from(), segment.to()));
     }
 
@@ -64,6 +68,9 @@ final class OfferLog {
 
     /** Returns whether a new entry of the log has other rows than the offers have where they overlap. */
     boolean contradicts(LogEntry.Segment segment, Supplier<BatchRanges> segmentRows, StreamColumns columns) {
+        if (segment.to() <= minFrom) {
+            return false;
+        }
         List<StreamSpan> overlaps = StreamSpan.collect(
                 segment.streams(), stream -> getCoverage(stream).intersect(segment.from(), segment.to()));
         return overlaps.stream().anyMatch(part -> !rows.hasEqualRows(firstIndex, part, segment, segmentRows, columns));
@@ -106,6 +113,7 @@ final class OfferLog {
     void clear() {
         firstIndex = getLog().getLastIndex() + 1;
         coverages.clear();
+        minFrom = Timestamps.END;
         rows.evictAfter(0);
         getLog().trim(firstIndex - 1, Timestamps.END);
     }

@@ -445,6 +445,9 @@ final class Link {
                 int remainingBytes = reader.readVarInt();
                 if (session != null
                         && (partialMessagesBySession.containsKey(sessionId) || session.admitMessage(remainingBytes))) {
+                    // A client could announce bytes that it never sends.
+                    int capacity = principal.role() == Role.NODE ? remainingBytes : 0;
+                    partialMessagesBySession.computeIfAbsent(sessionId, _ -> WireWriter.createChunked(capacity));
                     appendPart(session, reader);
                 } else {
                     reader.readSlice(reader.readVarLong());
