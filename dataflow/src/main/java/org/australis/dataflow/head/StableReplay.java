@@ -71,7 +71,7 @@ final class StableReplay implements ReplayReader.Consumer {
                 .mapToLong(scan -> query.getScan(scan.index()).lookback())
                 .max()
                 .orElse(0);
-        includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.BASE_JOB_DURATION / 5;
+        includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.BASE_JOB_DURATION / 10;
         minBacklogDuration = timeouts.sessionTimeoutNanos();
         retryDelayNanos = timeouts.retryIntervalNanos();
         role = service.getRoles()
@@ -140,8 +140,9 @@ final class StableReplay implements ReplayReader.Consumer {
     }
 
     @Override
-    public long getScanLookback() {
-        return scanLookback;
+    public long findMinJobDuration() {
+// A scan's windows usually end with a job, but a stage reads its whole lookback again.
+return scanLookback + (includesStage ? 10 * getState().getProgram().getStage().lookback() : 0);
     }
 
     @Override
@@ -193,10 +194,13 @@ final class StableReplay implements ReplayReader.Consumer {
     }
 
     private boolean hasBacklog(long from, long minDuration) {
-        long minEnd = Timestamps.add(from, minDuration);
-        return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > minEnd
-                && driver.findPriority(getState().getLane()).isBacklog()
-                && findBacklogEnd() > minEnd;
+return isBehind(from, minDuration) && findBacklogEnd() > Timestamps.add(from, minDuration);
+}
+
+/** Live input can also be far ahead in event time, so a current lane is behind only once its input has become backlog. */
+private boolean isBehind(long from, long minDuration) {
+return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > Timestamps.add(from, minDuration)
+&& (role.getState() != ReplayRole.State.CURRENT || driver.findPriority(getState().getLane()).isBacklog());
     }
 
     /** Returns the end of the known rows, or the start of output that can be confirmed. */
@@ -220,12 +224,11 @@ final class StableReplay implements ReplayReader.Consumer {
 
     private void updateRole() {
         long frontier = getState().getOutputFrontier();
-        ReplayRole.Backlog backlog = !hasBacklog(frontier, minBacklogDuration)
-                ? ReplayRole.Backlog.NONE
-                : isBlocked(frontier) ? ReplayRole.Backlog.UNCOMMITTED : ReplayRole.Backlog.COMMITTED;
+        if (getState().isStepStarted()) {
+role.recordJobProgress();
+}
         role.applyProgress(
-                new ReplayRole.Progress(
-                        backlog, frontier, union.getStableFrontier(), getState().getStateBytes()),
+                new ReplayRole.Progress(classifyBacklog(frontier), frontier, union.getStableFrontier(), getState().getStateBytes()),
                 getNowNanos());
         // All heads of the node open their readers here at once, and so share their first job.
         if (!getState().isStepStarted()) {
@@ -233,7 +236,17 @@ final class StableReplay implements ReplayReader.Consumer {
         }
     }
 
-    /** Ends a step that waits for input from the lane's previous source. */
+    private ReplayRole.Backlog classifyBacklog(long frontier) {
+if (!isBehind(frontier, minBacklogDuration)) {
+return ReplayRole.Backlog.NONE;
+}
+if (isBlocked(frontier)) {
+return ReplayRole.Backlog.UNCOMMITTED;
+}
+return hasBacklog(frontier, minBacklogDuration) ? ReplayRole.Backlog.COMMITTED : ReplayRole.Backlog.CONFIRMABLE;
+}
+
+/** Ends a step that waits for input from the lane's previous source. */
     private void cancelRead() {
         if (getState().getLane().getState() == Lane.State.FETCHING) {
             getState().endStep();

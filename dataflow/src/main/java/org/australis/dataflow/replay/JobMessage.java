@@ -87,7 +87,7 @@ sealed interface JobMessage {
         }
     }
 
-    /** The job is running, and does not wait for credit. {@code hasAdvanced} is whether a step has ended since the last heartbeat. */
+    /** The job is running, and does not wait for credit. {@code hasAdvanced} is whether it has computed since the last heartbeat. */
     record Heartbeat(boolean hasAdvanced) implements JobMessage {
         @Override
         public void write(WireWriter writer) {

@@ -24,9 +24,9 @@ final class JobSizer {
         expectedBytes = environment.capacities().heapBytes() / 8;
     }
 
-    /** Shorter jobs end sooner, and more of them run in parallel, but each reads the lookback of its scans again. */
-    void setScanLookback(long lookback) {
-        minDuration = lookback <= baseDuration / 4 ? baseDuration / 2 : baseDuration;
+    /** Shorter jobs end sooner, and more of them run in parallel, but each has a warm-up. */
+void setMinDuration(long readerDuration) {
+minDuration = readerDuration <= baseDuration / 2 ? baseDuration / 2 : baseDuration;
         duration = Math.max(duration, minDuration);
     }
 

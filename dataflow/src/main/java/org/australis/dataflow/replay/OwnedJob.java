@@ -30,7 +30,7 @@ final class OwnedJob implements SessionHandler {
 
     /** Receives the events of a job. */
     interface Listener {
-        void onOutput();
+        void onChange();
 
         void onEnd(OwnedJob job, Outcome outcome);
     }
@@ -46,7 +46,7 @@ final class OwnedJob implements SessionHandler {
     private long receivedBytes;
     private long byteLimit;
     private long peakBytes;
-    private long lastAdvanceNanos;
+    
 
     OwnedJob(
             Endpoint endpoint, String worker, List<Assignment> assignments, JobMessage.Start start, Listener listener) {
@@ -55,7 +55,7 @@ final class OwnedJob implements SessionHandler {
         this.start = start;
         this.listener = listener;
         startNanos = endpoint.monotonicNanos();
-        lastAdvanceNanos = startNanos;
+        
         timeout = new TransferTimeout(endpoint);
         timeout.recordActivity();
         session = endpoint.messenger().connect(worker, Service.REPLAY, TrafficClass.BULK, this);
@@ -119,14 +119,14 @@ final class OwnedJob implements SessionHandler {
                         && condition.test(assignment.getReader()));
     }
 
-    /** Gives credit, and ends a job that is no longer needed or has been silent for too long. */
-    void updateSession() {
+    /** Gives credit for {@code windowBytes} of unconsumed slices, and ends a job that is no longer needed or has been silent for too long. */
+    void updateSession(long windowBytes) {
         if (assignments.stream().allMatch(Assignment::isReceived)) {
             endSession(Outcome.FINISHED);
             return;
         }
         boolean lacksCredit = lacksCredit();
-        if (trySendCredit() ? lacksCredit : lacksCredit && !isNextFor(ReplayReader::isWaiting)) {
+        if (trySendCredit(windowBytes) ? lacksCredit : lacksCredit && !isNextFor(ReplayReader::isWaiting)) {
             timeout.recordActivity();
         } else if (timeout.tryExpire()) {
             // Without credit, the slices of slow readers have kept another waiting. The next jobs separate them.
@@ -160,7 +160,7 @@ final class OwnedJob implements SessionHandler {
     @Override
     public void onOpen(Session opened) {
         opened.send(start::write);
-        trySendCredit();
+        listener.onChange();
     }
 
     @Override
@@ -177,18 +177,10 @@ final class OwnedJob implements SessionHandler {
                 assignments.get(failure.taskIndex()).truncateSpan();
                 assignments.get(failure.taskIndex()).getReader().recordFailure();
             }
-            case JobMessage.Heartbeat(boolean hasAdvanced)
-            when hasAdvanced -> {
-                lastAdvanceNanos = endpoint.monotonicNanos();
-                assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
-            }
-            case JobMessage.Heartbeat _
-            when !isRequired()
-                    && endpoint.monotonicNanos() - lastAdvanceNanos
-                            > 3 * endpoint.timeouts().sessionTimeoutNanos() -> endSession(Outcome.LOST);
+            case JobMessage.Heartbeat(boolean hasAdvanced) when hasAdvanced -> assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
             case null, default -> {}
         }
-        listener.onOutput();
+        listener.onChange();
     }
 
     @Override
@@ -200,15 +192,13 @@ final class OwnedJob implements SessionHandler {
         Assignment assignment = assignments.get(output.taskIndex());
         receivedBytes += output.slice().estimateBytes();
         peakBytes = output.peakBytes();
-        lastAdvanceNanos = endpoint.monotonicNanos();
+        
         if (!assignment.isReceived()) {
             assignment.addSlice(output.slice());
         }
     }
 
-    /** The output of a job that no lane has reached waits at its worker. */
-    private boolean trySendCredit() {
-        long windowBytes = endpoint.capacities().heapBytes() / (isNextFor(_ -> true) ? 32 : 256);
+    private boolean trySendCredit(long windowBytes) {
         long newLimit = receivedBytes - countBufferedBytes() + windowBytes;
         boolean isDue = session.isOpen()
                 && newLimit > Math.max(byteLimit, receivedBytes)

@@ -16,8 +16,8 @@ public final class ReplayReader {
         /** Returns the time up to which jobs may run ahead. A slice can end at an earlier result. */
         long findReplayLimit();
 
-        /** Returns how much input before its span a job may have to read. */
-        long getScanLookback();
+        /** Returns the shortest span whose warm-up is a small part of its work. */
+        long findMinJobDuration();
 
         /** A job has advanced, possibly without output yet. */
         void onJobProgress();
@@ -82,8 +82,8 @@ public final class ReplayReader {
         scheduler.removeReader(this);
     }
 
-    long getScanLookback() {
-        return consumer.getScanLookback();
+    long findMinJobDuration() {
+        return consumer.findMinJobDuration();
     }
 
     boolean isWaiting() {

@@ -36,10 +36,13 @@ public final class ReplayRole {
         INSTALLING
     }
 
-    /** What lies between the stable frontier and the live input, apart from output that can be confirmed. */
+    /** What lies between the stable frontier and the live input. */
     public enum Backlog {
         NONE,
         UNCOMMITTED,
+
+/** It begins with output that can be confirmed, or has no rows. */
+CONFIRMABLE,
         COMMITTED
     }
 
@@ -122,7 +125,8 @@ public final class ReplayRole {
         state = switch (progress.backlog()) {
             case NONE -> State.CURRENT;
             case UNCOMMITTED -> State.BLOCKED;
-            case COMMITTED -> source == null ? State.REPLAYING : state == State.INSTALLING ? state : State.STANDING_BY;
+            case CONFIRMABLE -> State.REPLAYING;
+case COMMITTED -> source == null ? State.REPLAYING : state == State.INSTALLING ? state : State.STANDING_BY;
         };
         if (state != previousState) {
             LOG.debug(

@@ -58,7 +58,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
     }
 
     @Override
-    public void onOutput() {
+    public void onChange() {
         scheduleUpdate();
     }
 
@@ -89,11 +89,13 @@ final class ReplayScheduler implements OwnedJob.Listener {
                 && (isWindowFull() || listRunningJobs().stream().anyMatch(OwnedJob::lacksCredit))) {
             readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
         }
-        for (OwnedJob job : jobs) {
+        // The output of a job that no lane has reached waits at its worker.
+List<OwnedJob> reachedJobs = jobs.stream().filter(job -> job.isNextFor(_ -> true)).toList();
+for (OwnedJob job : jobs) {
             if (job.isRunning() && sizer.isTooLong(job)) {
                 job.endSession(OwnedJob.Outcome.FINISHED);
             } else if (job.isRunning()) {
-                job.updateSession();
+                job.updateSession(endpoint.capacities().heapBytes() / (reachedJobs.contains(job) ? 32L * reachedJobs.size() : 512));
             }
         }
         jobs.removeIf(OwnedJob::isConsumed);
@@ -106,14 +108,14 @@ final class ReplayScheduler implements OwnedJob.Listener {
 
     private boolean isWindowFull() {
         return jobs.stream().mapToLong(OwnedJob::countBufferedBytes).sum()
-                > endpoint.capacities().heapBytes() / 16;
+                > endpoint.capacities().heapBytes() / 20;
     }
 
     private void startJobs(long nowNanos) {
         if (nowNanos >= nextStartNanos) {
             nextStartNanos = Long.MAX_VALUE;
-            sizer.setScanLookback(readers.stream()
-                    .mapToLong(ReplayReader::getScanLookback)
+            sizer.setMinDuration(readers.stream()
+                    .mapToLong(ReplayReader::findMinJobDuration)
                     .max()
                     .orElse(0));
             boolean hasStartedJob = true;
@@ -205,6 +207,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
                     .findFirst()
                     .ifPresent(job -> job.endSession(OwnedJob.Outcome.FINISHED));
         }
-        return listRunningJobs().size() < MAX_JOB_COUNT + (isReaderBlocked ? 1 : 0);
+        // While a job is much slower than its input arrived, further ones would only take its processing time.
+return isReaderBlocked ? listRunningJobs().size() <= MAX_JOB_COUNT : listRunningJobs().size() < MAX_JOB_COUNT && listRunningJobs().stream().allMatch(job -> job.getElapsedNanos() < job.findReceivedDuration() + 2 * endpoint.timeouts().sessionTimeoutNanos());
     }
 }

@@ -30,7 +30,8 @@ final class RunningJob {
 
     private enum State {
         PAUSED,
-        STEPPING,
+        READING,
+COMPUTING,
         CLOSED
     }
 
@@ -87,7 +88,7 @@ final class RunningJob {
     void resumeJob() {
         outbox.sendMessages();
         if (state == State.PAUSED && !tasks.isEmpty() && outbox.getQueuedBytes() < getHeapBytes() / 8) {
-            state = State.STEPPING;
+            state = State.READING;
             Futures.addCallbacks(reader.readStep(), this::runStep, error -> {
                 LOG.debug("Ending a job of {}: {}", session.getPeerName(), error.getMessage());
                 close();
@@ -112,15 +113,16 @@ final class RunningJob {
     private void checkProgress() {
         tasks.values()
                 .forEach(task -> task.cancelSlowStep(
-                        endpoint.monotonicNanos() - 2 * endpoint.timeouts().sessionTimeoutNanos()));
+                        endpoint.monotonicNanos() - 10 * endpoint.timeouts().sessionTimeoutNanos()));
         if (outbox.isEmpty()) {
-            session.send(new JobMessage.Heartbeat(!isSliceDue)::write);
+            session.send(new JobMessage.Heartbeat(!isSliceDue || state == State.COMPUTING)::write);
         }
         isSliceDue = true;
     }
 
     private void runStep(CommittedReader.Step rows) {
-        JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
+        state = State.COMPUTING;
+JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
         List<WorkMeter.Step> work =
                 runningTasks.stream().map(task -> task.describeStep(step)).toList();
