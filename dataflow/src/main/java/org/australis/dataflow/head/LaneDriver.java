@@ -305,8 +305,12 @@ final class LaneDriver implements StepExecutor.Listener {
             context.ticker().requestTickAt(startNanos);
             return;
         }
-        if (replay != null && isStable(lane) && replay.updateReader()) {
-            tryBeginSliceStep(replay, state);
+        if (replay != null
+                && isStable(lane)
+                && replay.updateReader()
+                // Output is not confirmed before an awaited warm-up, so a lane that has no slice to read must do it
+                // itself.
+                && (tryBeginSliceStep(replay, state) || !isWarmUpAwaited())) {
             return;
         }
         Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
@@ -329,7 +333,7 @@ final class LaneDriver implements StepExecutor.Listener {
         beginStep(new LaneStep(state, limitedPlan, label, read, isBacklog), read);
     }
 
-    private void tryBeginSliceStep(StableReplay source, LaneState state) {
+    private boolean tryBeginSliceStep(StableReplay source, LaneState state) {
         long limit =
                 union.getHooks().limitStep(state.getLane(), Math.min(union.getStableFrontier(), findStableStepLimit()));
         long from = source.findStepStart();
@@ -339,17 +343,19 @@ final class LaneDriver implements StepExecutor.Listener {
                 StreamSets.EMPTY,
                 false,
                 false);
-        if (from < plan.limit()) {
-            CompletableFuture<StepInput> read = source.readSlice(plan.limit());
-            beginStep(
-                    new LaneStep(
-                            state,
-                            plan,
-                            Label.STABLE,
-                            read,
-                            policy.findPriority(state.getLane()).isBacklog()),
-                    read);
+        if (from >= plan.limit()) {
+            return false;
         }
+        CompletableFuture<StepInput> read = source.readSlice(plan.limit());
+        beginStep(
+                new LaneStep(
+                        state,
+                        plan,
+                        Label.STABLE,
+                        read,
+                        policy.findPriority(state.getLane()).isBacklog()),
+                read);
+        return true;
     }
 
     private void beginStep(LaneStep step, CompletableFuture<StepInput> read) {

@@ -141,8 +141,9 @@ final class StableReplay implements ReplayReader.Consumer {
 
     @Override
     public long findMinJobDuration() {
-// A scan's windows usually end with a job, but a stage reads its whole lookback again.
-return scanLookback + (includesStage ? 10 * getState().getProgram().getStage().lookback() : 0);
+        // A scan's windows usually end with a job, but a stage reads its whole lookback again.
+        return scanLookback
+                + (includesStage ? 10 * getState().getProgram().getStage().lookback() : 0);
     }
 
     @Override
@@ -194,13 +195,14 @@ return scanLookback + (includesStage ? 10 * getState().getProgram().getStage().l
     }
 
     private boolean hasBacklog(long from, long minDuration) {
-return isBehind(from, minDuration) && findBacklogEnd() > Timestamps.add(from, minDuration);
-}
+        return isBehind(from, minDuration) && findBacklogEnd() > Timestamps.add(from, minDuration);
+    }
 
-/** Live input can also be far ahead in event time, so a current lane is behind only once its input has become backlog. */
-private boolean isBehind(long from, long minDuration) {
-return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > Timestamps.add(from, minDuration)
-&& (role.getState() != ReplayRole.State.CURRENT || driver.findPriority(getState().getLane()).isBacklog());
+    /** Live input can also be far ahead in event time, so a current lane is behind only once its input has become backlog. */
+    private boolean isBehind(long from, long minDuration) {
+        return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > Timestamps.add(from, minDuration)
+                && (role.getState() != ReplayRole.State.CURRENT
+                        || driver.findPriority(getState().getLane()).isBacklog());
     }
 
     /** Returns the end of the known rows, or the start of output that can be confirmed. */
@@ -225,10 +227,14 @@ return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > Timestamps
     private void updateRole() {
         long frontier = getState().getOutputFrontier();
         if (getState().isStepStarted()) {
-role.recordJobProgress();
-}
+            role.recordJobProgress();
+        }
         role.applyProgress(
-                new ReplayRole.Progress(classifyBacklog(frontier), frontier, union.getStableFrontier(), getState().getStateBytes()),
+                new ReplayRole.Progress(
+                        classifyBacklog(frontier),
+                        frontier,
+                        union.getStableFrontier(),
+                        getState().getStateBytes()),
                 getNowNanos());
         // All heads of the node open their readers here at once, and so share their first job.
         if (!getState().isStepStarted()) {
@@ -237,16 +243,16 @@ role.recordJobProgress();
     }
 
     private ReplayRole.Backlog classifyBacklog(long frontier) {
-if (!isBehind(frontier, minBacklogDuration)) {
-return ReplayRole.Backlog.NONE;
-}
-if (isBlocked(frontier)) {
-return ReplayRole.Backlog.UNCOMMITTED;
-}
-return hasBacklog(frontier, minBacklogDuration) ? ReplayRole.Backlog.COMMITTED : ReplayRole.Backlog.CONFIRMABLE;
-}
+        if (!isBehind(frontier, minBacklogDuration)) {
+            return ReplayRole.Backlog.NONE;
+        }
+        if (isBlocked(frontier)) {
+            return ReplayRole.Backlog.UNCOMMITTED;
+        }
+        return hasBacklog(frontier, minBacklogDuration) ? ReplayRole.Backlog.COMMITTED : ReplayRole.Backlog.CONFIRMABLE;
+    }
 
-/** Ends a step that waits for input from the lane's previous source. */
+    /** Ends a step that waits for input from the lane's previous source. */
     private void cancelRead() {
         if (getState().getLane().getState() == Lane.State.FETCHING) {
             getState().endStep();

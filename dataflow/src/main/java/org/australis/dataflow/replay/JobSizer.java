@@ -25,8 +25,8 @@ final class JobSizer {
     }
 
     /** Shorter jobs end sooner, and more of them run in parallel, but each has a warm-up. */
-void setMinDuration(long readerDuration) {
-minDuration = readerDuration <= baseDuration / 2 ? baseDuration / 2 : baseDuration;
+    void setMinDuration(long readerDuration) {
+        minDuration = readerDuration <= baseDuration / 2 ? baseDuration / 2 : baseDuration;
         duration = Math.max(duration, minDuration);
     }
 

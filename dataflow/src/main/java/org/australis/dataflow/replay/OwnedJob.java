@@ -46,7 +46,7 @@ final class OwnedJob implements SessionHandler {
     private long receivedBytes;
     private long byteLimit;
     private long peakBytes;
-    
+    private boolean hasLackedCredit;
 
     OwnedJob(
             Endpoint endpoint, String worker, List<Assignment> assignments, JobMessage.Start start, Listener listener) {
@@ -55,7 +55,7 @@ final class OwnedJob implements SessionHandler {
         this.start = start;
         this.listener = listener;
         startNanos = endpoint.monotonicNanos();
-        
+
         timeout = new TransferTimeout(endpoint);
         timeout.recordActivity();
         session = endpoint.messenger().connect(worker, Service.REPLAY, TrafficClass.BULK, this);
@@ -101,6 +101,24 @@ final class OwnedJob implements SessionHandler {
 
     long countBufferedBytes() {
         return assignments.stream().mapToLong(Assignment::getBufferedBytes).sum();
+    }
+
+    /** Returns the time per task and nanosecond of its span that the job has taken at least, or 0 if it has had to wait for credit. */
+    double computeUnitCost() {
+        return hasLackedCredit
+                ? 0
+                : getElapsedNanos()
+                        / start.tasks().stream()
+                                .mapToDouble(task -> (double) task.to()
+                                        - (double) task.from()
+                                        + ReplayService.BASE_JOB_DURATION / 4.0)
+                                .sum();
+    }
+
+    boolean isComplete() {
+        return IntStream.range(0, assignments.size())
+                .allMatch(index -> assignments.get(index).getReceivedEnd()
+                        == start.tasks().get(index).to());
     }
 
     boolean lacksCredit() {
@@ -177,7 +195,9 @@ final class OwnedJob implements SessionHandler {
                 assignments.get(failure.taskIndex()).truncateSpan();
                 assignments.get(failure.taskIndex()).getReader().recordFailure();
             }
-            case JobMessage.Heartbeat(boolean hasAdvanced) when hasAdvanced -> assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
+            case JobMessage.Heartbeat(boolean hasAdvanced)
+            when hasAdvanced ->
+                assignments.forEach(assignment -> assignment.getReader().recordJobProgress());
             case null, default -> {}
         }
         listener.onChange();
@@ -192,7 +212,8 @@ final class OwnedJob implements SessionHandler {
         Assignment assignment = assignments.get(output.taskIndex());
         receivedBytes += output.slice().estimateBytes();
         peakBytes = output.peakBytes();
-        
+        hasLackedCredit |= lacksCredit();
+
         if (!assignment.isReceived()) {
             assignment.addSlice(output.slice());
         }

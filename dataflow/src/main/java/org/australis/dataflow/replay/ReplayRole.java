@@ -41,8 +41,8 @@ public final class ReplayRole {
         NONE,
         UNCOMMITTED,
 
-/** It begins with output that can be confirmed, or has no rows. */
-CONFIRMABLE,
+        /** It begins with output that can be confirmed, or has no rows. */
+        CONFIRMABLE,
         COMMITTED
     }
 
@@ -100,8 +100,7 @@ CONFIRMABLE,
     public void applyProgress(Progress newProgress, long nowNanos) {
         progress = newProgress;
         peersByNode.values().removeIf(peer -> nowNanos - peer.reportNanos() > reportTimeoutNanos);
-        if (progress.backlog() == Backlog.NONE
-                || (state == State.STANDING_BY && nowNanos - lastAdvanceNanos > stallTimeoutNanos)) {
+        if (progress.backlog() == Backlog.NONE || (isStandby() && nowNanos - lastAdvanceNanos > stallTimeoutNanos)) {
             minStandbyNanos = nowNanos + minBehindNanos;
         }
         Peer previous = source;
@@ -114,11 +113,7 @@ CONFIRMABLE,
         if (previous == null) {
             lastCopyNanos = nowNanos;
         }
-        if (source == null
-                || previous == null
-                || source.report().frontier() > previous.report().frontier()
-                || source.report().jobProgressCount() != previous.report().jobProgressCount()
-                || source.report().frontier() >= progress.committedFrontier()) {
+        if (source == null || previous == null || hasAdvanced(previous.report(), source.report())) {
             lastAdvanceNanos = nowNanos;
         }
         State previousState = state;
@@ -126,7 +121,7 @@ CONFIRMABLE,
             case NONE -> State.CURRENT;
             case UNCOMMITTED -> State.BLOCKED;
             case CONFIRMABLE -> State.REPLAYING;
-case COMMITTED -> source == null ? State.REPLAYING : state == State.INSTALLING ? state : State.STANDING_BY;
+            case COMMITTED -> source == null ? State.REPLAYING : state == State.INSTALLING ? state : State.STANDING_BY;
         };
         if (state != previousState) {
             LOG.debug(
@@ -185,8 +180,18 @@ case COMMITTED -> source == null ? State.REPLAYING : state == State.INSTALLING ?
         return lastCopyNanos;
     }
 
-    void beginInstallation() {
+    void beginInstallation(long nowNanos) {
+
+        lastAdvanceNanos = nowNanos;
         state = State.INSTALLING;
+    }
+
+    /** A current peer advances for ever, so that does not count while its copy is overdue. */
+    private boolean hasAdvanced(Report previous, Report report) {
+        return (previous.state() != State.CURRENT || state != State.INSTALLING)
+                && (report.frontier() > previous.frontier()
+                        || report.jobProgressCount() != previous.jobProgressCount()
+                        || report.frontier() >= progress.committedFrontier());
     }
 
     private boolean shouldStandByFor(Peer peer) {

@@ -132,7 +132,7 @@ public final class ReplayRoles {
             if (peer != null
                     && (installingBytes == 0 || installingBytes + peer.stateBytes() <= quotaBytes)
                     && (peer.state() == ReplayRole.State.CURRENT || isIntermediateCopyDue(role, peer, now))) {
-                role.beginInstallation();
+                role.beginInstallation(now);
                 installingBytes += peer.stateBytes();
                 nextIntermediateCopyNanos = now + endpoint.timeouts().retryIntervalNanos();
             }

@@ -19,6 +19,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
     /** The most running jobs, apart from one for a blocked reader. */
     private static final int MAX_JOB_COUNT = 8;
 
+    /** A job that is this many times slower than another is moved to a less busy worker. */
+    private static final int STRAGGLER_FACTOR = 4;
+
     private final Endpoint endpoint;
     private final WorkerDirectory workers;
     private final JobSizer sizer;
@@ -31,6 +34,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
 
     /** Until this time, a waiting reader does not risk the timeout of a further worker. */
     private long localExpiryNanos = Long.MIN_VALUE;
+
+    /** The unit cost of the last complete job, or 0. It justifies one move, so a cluster that slows as a whole loses no work. */
+    private double referenceCost;
 
     ReplayScheduler(Endpoint endpoint, WorkerDirectory workers, long baseJobDuration) {
         this.endpoint = endpoint;
@@ -65,11 +71,14 @@ final class ReplayScheduler implements OwnedJob.Listener {
     @Override
     public void onEnd(OwnedJob job, OwnedJob.Outcome outcome) {
         switch (outcome) {
-            case FINISHED -> sizer.recordJob(job);
+            case FINISHED -> {
+                sizer.recordJob(job);
+                referenceCost = job.isComplete() ? job.computeUnitCost() : referenceCost;
+            }
             case REFUSED ->
                 workers.suspendWorker(job.getWorker(), 2 * endpoint.timeouts().retryIntervalNanos());
             case LOST -> {
-                workers.suspendWorker(job.getWorker(), 10 * endpoint.timeouts().sessionTimeoutNanos());
+                suspendFailedWorker(job);
                 localExpiryNanos =
                         endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos();
             }
@@ -90,12 +99,18 @@ final class ReplayScheduler implements OwnedJob.Listener {
             readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
         }
         // The output of a job that no lane has reached waits at its worker.
-List<OwnedJob> reachedJobs = jobs.stream().filter(job -> job.isNextFor(_ -> true)).toList();
-for (OwnedJob job : jobs) {
+        List<OwnedJob> reachedJobs =
+                jobs.stream().filter(job -> job.isNextFor(_ -> true)).toList();
+        for (OwnedJob job : jobs) {
             if (job.isRunning() && sizer.isTooLong(job)) {
                 job.endSession(OwnedJob.Outcome.FINISHED);
+            } else if (job.isRunning() && isStraggler(job)) {
+                referenceCost = 0;
+                suspendFailedWorker(job);
+                job.endSession(OwnedJob.Outcome.FINISHED);
             } else if (job.isRunning()) {
-                job.updateSession(endpoint.capacities().heapBytes() / (reachedJobs.contains(job) ? 32L * reachedJobs.size() : 512));
+                job.updateSession(endpoint.capacities().heapBytes()
+                        / (reachedJobs.contains(job) ? 32L * reachedJobs.size() : 512));
             }
         }
         jobs.removeIf(OwnedJob::isConsumed);
@@ -104,6 +119,19 @@ for (OwnedJob job : jobs) {
             timer.requestWakeup(
                     Math.min(nextStartNanos, now + endpoint.timeouts().retryIntervalNanos()));
         }
+    }
+
+    private boolean isStraggler(OwnedJob job) {
+        return referenceCost > 0 && job.computeUnitCost() > STRAGGLER_FACTOR * referenceCost && isSlowerThanInput(job);
+    }
+
+    private boolean isSlowerThanInput(OwnedJob job) {
+        return job.getElapsedNanos()
+                > job.findReceivedDuration() + 2 * endpoint.timeouts().sessionTimeoutNanos();
+    }
+
+    private void suspendFailedWorker(OwnedJob job) {
+        workers.suspendWorker(job.getWorker(), 10 * endpoint.timeouts().sessionTimeoutNanos());
     }
 
     private boolean isWindowFull() {
@@ -208,6 +236,9 @@ for (OwnedJob job : jobs) {
                     .ifPresent(job -> job.endSession(OwnedJob.Outcome.FINISHED));
         }
         // While a job is much slower than its input arrived, further ones would only take its processing time.
-return isReaderBlocked ? listRunningJobs().size() <= MAX_JOB_COUNT : listRunningJobs().size() < MAX_JOB_COUNT && listRunningJobs().stream().allMatch(job -> job.getElapsedNanos() < job.findReceivedDuration() + 2 * endpoint.timeouts().sessionTimeoutNanos());
+        return isReaderBlocked
+                ? listRunningJobs().size() <= MAX_JOB_COUNT
+                : listRunningJobs().size() < MAX_JOB_COUNT
+                        && listRunningJobs().stream().noneMatch(this::isSlowerThanInput);
     }
 }

@@ -31,7 +31,7 @@ final class RunningJob {
     private enum State {
         PAUSED,
         READING,
-COMPUTING,
+        COMPUTING,
         CLOSED
     }
 
@@ -122,7 +122,7 @@ COMPUTING,
 
     private void runStep(CommittedReader.Step rows) {
         state = State.COMPUTING;
-JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
+        JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
         List<WorkMeter.Step> work =
                 runningTasks.stream().map(task -> task.describeStep(step)).toList();

@@ -88,12 +88,22 @@ class ReplayRoleTest {
         leader.frontier = COMMITTED_FRONTIER;
         runFor(SECOND / 2, () -> {});
         assertThat(standby.role.findInstallableState()).isNotNull();
-        standby.role.beginInstallation();
+        standby.role.beginInstallation(nowNanos);
         assertThat(standby.role.findCopySource()).isEqualTo(leader.node);
 
         standby.frontier = COMMITTED_FRONTIER - 5 * SECOND;
         standby.role.recordInstallation(nowNanos);
         runFor(SECOND, () -> {});
+        assertThat(standby.role.getState()).isEqualTo(State.REPLAYING);
+    }
+
+    @Test
+    void standbyTakesOverFromACurrentPeerThatDeliversNoCopy() {
+        leader.backlog = Backlog.NONE;
+        leader.frontier = COMMITTED_FRONTIER;
+        runFor(SECOND / 2, () -> {});
+        standby.role.beginInstallation(nowNanos);
+        runFor(5 * SECOND, () -> leader.frontier += TICK_NANOS);
         assertThat(standby.role.getState()).isEqualTo(State.REPLAYING);
     }
 
