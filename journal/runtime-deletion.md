@@ -30,6 +30,8 @@ The old subscriber had seven timeouts and read the wall clock. The new one has t
 | One flag for "behind" | A replica whose input had just stopped still counted as correcting, which postponed `stalled`. | Only an overload postpones it. |
 | Any output without an origin is a sign of life | The warm-up of a requested lane postponed `stalled` by over a second. | Only stable output, or output with an origin, is. |
 | Show a reported backlog at once | A query was `correcting` for a moment before its start. | It must last for the timeout. |
+| Only the last stage's overload postpones `stalled` | 12 of 18 overload cases were `stalled` while an earlier stage was busy. | Next row |
+| Trust a responsive replica that reports no stall | The four overload cases that were run had no false stall, but four fault seeds reported a real one up to 0.9 s late: reports take time at each hop. | While output is late, `Status` carries the origin of the chain's newest input. All eight then have the right state, and the overload flag is gone. |
 
 ## Polls and empty segments
 
@@ -43,3 +45,5 @@ Rows never wait. The price is that a quiet query's frontier is that much older. 
 
 The goal was 14,000 lines in the two dataflow modules, from 26,800. They had 25,000 after the deletion, because the lanes across stages (2,400), replay jobs (2,500) and
 the growth of the heads were added at the same time. The input protocol alone has 5,700 lines, and replicas with their logs, checkpoints and repair 6,600.
+
+`head.StreamSets` and `input.wire.BitSets` still overlap. Merging them was tried and reverted: the first may return an argument, and three callers of the second modify its results.
