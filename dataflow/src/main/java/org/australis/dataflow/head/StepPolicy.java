@@ -38,13 +38,15 @@ final class StepPolicy {
         this.deadlines = deadlines;
         timeline = deadlines.getTimeline();
         long heartbeatNanos = environment.timeouts().heartbeatIntervalNanos();
-        stepGrid =
-                outputGrid.width() == 1 && timeline.getDeadlineNanos() >= MIN_DEADLINE_HEARTBEAT_COUNT * heartbeatNanos
-                        ? new TimeGrid(heartbeatNanos, 0)
-                        : outputGrid.limitWidth(ScanReader.computeStepWidth(environment.timeouts()));
+        boolean hasAmpleDeadline = timeline.getDeadlineNanos() >= MIN_DEADLINE_HEARTBEAT_COUNT * heartbeatNanos;
+        stepGrid = outputGrid.width() == 1 && hasAmpleDeadline
+                ? new TimeGrid(heartbeatNanos, 0)
+                : outputGrid.limitWidth(ScanReader.computeStepWidth(environment.timeouts()));
         fullUpdateIntervalNanos = Math.min(heartbeatNanos, timeline.getDeadlineNanos() / 20);
         endsStepsOnGrid = outputGrid.width() > 1;
-        maxPacingNanos = stepGrid.width() + heartbeatNanos / 2;
+        // Input arrives once per heartbeat interval, so the last input of a cell can be that much later than its end.
+        maxPacingNanos =
+                stepGrid.width() + heartbeatNanos / 2 + (endsStepsOnGrid && hasAmpleDeadline ? heartbeatNanos : 0);
     }
 
     /**

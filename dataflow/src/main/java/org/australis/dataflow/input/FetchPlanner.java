@@ -74,7 +74,8 @@ final class FetchPlanner {
             StreamSpan span = read.span();
             if (getFetcher(read).isIdle()
                     && !(clock.monotonicNanos() - waiting.startNanos()
-                                    < (read.filter().isCommittedOnly() ? 2 : 3) * demand.getSkewNanos()
+                                    < demand.computeFetchDelayNanos(
+                                            read.filter().isCommittedOnly())
                             && isAheadOfMainMember(read))
                     && read.lacksFirstRows()) {
                 fetchGap(read, span.from(), version, maxBytes);

@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** The reading end of the input protocol on one node. */
 public final class InputService implements InputProvider {
     /** Beyond this many for a table, further scans share one set of sessions. */
-    private static final int MAX_SELECTION_COUNT = 4;
+    private static final int MAX_SELECTION_COUNT = 6;
 
     /**
      * What the scans that share their sessions have in common. Urgent sessions go to every member. The union of selections that constrain
      * different columns could have the rows of one with the columns of the other, and each scan would have to filter all of that.
      */
-    private record TableKey(String table, boolean isUrgent, List<Integer> constrainedColumns) {}
+    private record TableKey(
+            String table, boolean isUrgent, boolean needsPromptChanges, List<Integer> constrainedColumns) {}
 
     private final Endpoint endpoint;
     private final MemberDirectory directory;
@@ -95,6 +96,7 @@ public final class InputService implements InputProvider {
         TableKey key = new TableKey(
                 table.name(),
                 scope.isUrgent(),
+                scope.needsPromptChanges(endpoint),
                 scope.selection().filter().listConstrainedColumns().stream()
                         .filter(column -> column != table.streamColumn() && column != table.siteColumn())
                         .toList());
@@ -104,7 +106,7 @@ public final class InputService implements InputProvider {
                                         .count()
                                 < MAX_SELECTION_COUNT
                 ? key
-                : new TableKey(table.name(), scope.isUrgent(), List.of());
+                : new TableKey(table.name(), scope.isUrgent(), scope.needsPromptChanges(endpoint), List.of());
     }
 
     private void poll() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * does not multiply the traffic.
  */
 final class MemberLinks {
+
     private final Endpoint endpoint;
     private final PartitionId partition;
     private final MemberLink.Listener listener;
@@ -188,7 +189,7 @@ final class MemberLinks {
                         partition,
                         demand.version().selection(),
                         demand.deadlineNanos(),
-                        demand.isUrgent(),
+                        demand.needsPromptChanges(),
                         table.getStreams().size()),
                 listener);
     }

@@ -9,6 +9,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ record ScanScope(
 
         long deadlineNanos,
         boolean isUrgent) {
+    private static final int MIN_DEADLINE_TICK_COUNT = 5;
+
     static ScanScope describeScan(DeployedQuery query, int scan) {
         QueryEntry entry = query.getEntry();
         TableEntry table = query.getTable(scan);
@@ -50,6 +53,14 @@ record ScanScope(
                         .get(query.findConsumerStage(new QueryPlan.StageInput(true, scan)))
                         .deadlineNanos(),
                 !query.allowsFailover());
+    }
+
+    /** Returns whether input must not wait for a member's next tick. A scan of only the node's own region may have time for that. */
+    boolean needsPromptChanges(Endpoint endpoint) {
+        return isUrgent
+                && (deadlineNanos
+                                < MIN_DEADLINE_TICK_COUNT * endpoint.timeouts().heartbeatIntervalNanos()
+                        || streams.stream().anyMatch(stream -> !stream.region().equals(endpoint.region())));
     }
 
     /** Returns whether the scan reads {@code stream} only from a later membership version on. */

@@ -159,12 +159,12 @@ final class TableInput {
                 Math.max(0, nowNanos - lastPollNanos - endpoint.timeouts().heartbeatIntervalNanos());
         lastPollNanos = nowNanos;
         observerDelayNanos = Math.min(
-                demand.deadlineNanos(),
+                demand.deadlineNanos() / 2,
                 observerDelayNanos * 3 / 4
                         + pollDelayNanos
                         + endpoint.scheduler().getNetworkLagNanos());
-        InputDemand delayedDemand = demand.addDelay(observerDelayNanos);
-        partitionsByRegion.values().forEach(partition -> partition.getLinks().setDemand(delayedDemand));
+        demand = demand.withObserverDelay(observerDelayNanos);
+        partitionsByRegion.values().forEach(partition -> partition.getLinks().setDemand(demand));
     }
 
     private PartitionInput createPartition(String region) {
@@ -245,7 +245,13 @@ final class TableInput {
                 scopes.stream().mapToLong(ScanScope::deadlineNanos).min().orElseThrow();
         // A long bound must not delay a failover, since stable output waits for it too.
         long overdueNanos = Math.min(deadlineNanos / 4, 2 * endpoint.timeouts().failureTimeoutNanos());
-        return new InputDemand(version, deadlineNanos, scopes.getFirst().isUrgent(), overdueNanos);
+        return new InputDemand(
+                version,
+                deadlineNanos,
+                scopes.getFirst().isUrgent(),
+                scopes.getFirst().needsPromptChanges(endpoint),
+                overdueNanos,
+                observerDelayNanos);
     }
 
     /** Adds the stream column, by which a read takes some streams from a block. */
@@ -283,10 +289,6 @@ final class TableInput {
     }
 
     private void startFetches(PartitionInput partition) {
-        partition
-                .getFetches()
-                .startFetches(
-                        partition.getLinks().getDemand(),
-                        resources.memory().computeFetchBytes(partitionsByRegion.size()));
+        partition.getFetches().startFetches(demand, resources.memory().computeFetchBytes(partitionsByRegion.size()));
     }
 }

@@ -217,6 +217,22 @@ class InputProtocolTest {
     }
 
     @Test
+    void oneHoleAtTheMainMemberDoesNotDoubleTheLaterRows() {
+        cluster.openReader();
+        for (int tick = 0; tick < 100; tick++) {
+            EncodedEntry segment = createSegment(BOTH_STREAMS, tick, tick + 1, List.of(new Row(tick, 0, 1)));
+            second.offerSegment(segment);
+            if (tick != 20) {
+                first.offerSegment(segment);
+            }
+            world.runFor(SECOND / 10);
+        }
+
+        assertThat(cluster.service.getStatistics().pushedBytes())
+                .isBetween(100L * measureRowBytes(), 125L * measureRowBytes());
+    }
+
+    @Test
     void abandonedSpanCountsOnlyOnceItIsCommitted() {
         ScanReader reader = cluster.openReader();
         first.appendLiveSegment(SegmentRows.encode(LogEntry.Segment.createEmpty(BOTH_STREAMS, 0, 10, true), Batch.EMPTY)
@@ -282,12 +298,7 @@ class InputProtocolTest {
                     .to();
         }
 
-        long[] values = {1};
-        Column column = new Column.Longs(values, null);
-        int rowBytes = EncodedRows.encodeBatch(new Batch(1, values, new Column[] {column, column, column}))
-                .payload()
-                .getSize();
-        assertThat(cluster.service.getStatistics().pushedBytes()).isLessThan(110L * rowBytes);
+        assertThat(cluster.service.getStatistics().pushedBytes()).isLessThan(110L * measureRowBytes());
         assertThat(cluster.service.getStatistics().fetchedBytes()).isZero();
     }
 
@@ -334,5 +345,13 @@ class InputProtocolTest {
                 reader.read(0, to, BOTH_STREAMS, isCommittedOnly, false, 100).resultNow();
         assertThat(rows.to()).isEqualTo(to);
         return rows;
+    }
+
+    private static int measureRowBytes() {
+        long[] values = {1};
+        Column column = new Column.Longs(values, null);
+        return EncodedRows.encodeBatch(new Batch(1, values, new Column[] {column, column, column}))
+                .payload()
+                .getSize();
     }
 }

@@ -49,6 +49,7 @@ final class Subscription {
         return request.partition();
     }
 
+    /** Returns whether its deadline is too short for a wait until the next regular tick. */
     boolean isUrgent() {
         return request.isUrgent();
     }
