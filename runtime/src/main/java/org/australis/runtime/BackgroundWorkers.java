@@ -5,12 +5,12 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
-import org.australis.core.io.Clock;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The paced, low-priority threads on which one node processes backlog. */
+/** The low-priority threads on which one node processes backlog. */
 final class BackgroundWorkers implements Executor {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundWorkers.class);
     private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 6);
@@ -22,26 +22,22 @@ final class BackgroundWorkers implements Executor {
 
     private final ExecutorService pool;
 
-    @SuppressWarnings("ThreadLocalUsage") // The threads belong to this instance.
-    private final ThreadLocal<BackgroundPacer> pacers;
+    BackgroundWorkers(String name) {
+        pool = Executors.newFixedThreadPool(THREAD_COUNT, createThreadFactory(name));
+    }
 
-    BackgroundWorkers(String name, Clock clock) {
-        pool = ThreadPools.createPool(name, THREAD_COUNT);
-        pacers = ThreadLocal.withInitial(() -> {
+    /** Returns a factory of low-priority daemon threads. */
+    static ThreadFactory createThreadFactory(String name) {
+        ThreadFactory factory = Thread.ofPlatform().daemon().name(name + "-", 1).factory();
+        return task -> factory.newThread(() -> {
             lowerThreadPriority();
-            return new BackgroundPacer(clock);
+            task.run();
         });
     }
 
     @Override
     public void execute(Runnable step) {
-        pool.execute(() -> {
-            try {
-                TimeUnit.NANOSECONDS.sleep(pacers.get().runStep(step));
-            } catch (InterruptedException exception) {
-                Thread.currentThread().interrupt();
-            }
-        });
+        pool.execute(step);
     }
 
     void close() {
@@ -50,7 +46,7 @@ final class BackgroundWorkers implements Executor {
 
     /** The JVM ignores thread priorities on Linux, where {@code nice} applies to the calling thread alone. */
     @SuppressWarnings("restricted") // The launchers enable native access.
-    static void lowerThreadPriority() {
+    private static void lowerThreadPriority() {
         if (!System.getProperty("os.name", "").equals("Linux")) {
             return;
         }

@@ -60,7 +60,6 @@ final class NettyEventLoop implements Scheduler {
     private final ExecutorService offloadPool;
     private final BackgroundWorkers backgroundWorkers;
     private final StepWorkers stepWorkers;
-    private final BackgroundPacer backgroundPacer;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final CompletableFuture<Void> failureNotice = new CompletableFuture<>();
     private final ArrayDeque<Runnable> networkEvents = new ArrayDeque<>();
@@ -72,7 +71,6 @@ final class NettyEventLoop implements Scheduler {
     private final OrderedTasks backgroundTasks = new OrderedTasks();
 
     private long lastBackgroundNanos;
-    private boolean backgroundPaused;
     private long nextWakeUpNanos;
     private long coalescingResumeNanos;
     /** The start of the last poll of the sockets, and of the last one whose events have all run. */
@@ -91,9 +89,8 @@ final class NettyEventLoop implements Scheduler {
         ioLoop = new ManualIoEventLoop(thread, NettyTransports.createIoHandlerFactory());
         stallDetector = new StallDetector(clock, thread, LOGGER::warn);
         offloadPool = ThreadPools.createPool(name + "-offload", OFFLOAD_THREAD_COUNT);
-        backgroundWorkers = new BackgroundWorkers(name + "-backlog", clock);
+        backgroundWorkers = new BackgroundWorkers(name + "-backlog");
         stepWorkers = new StepWorkers(name);
-        backgroundPacer = new BackgroundPacer(clock);
         drainedPollNanos = clock.monotonicNanos();
     }
 
@@ -311,7 +308,7 @@ final class NettyEventLoop implements Scheduler {
             return;
         }
         lastPollNanos = clock.monotonicNanos();
-        if (!tasks.isEmpty() || !computations.isEmpty() || (!backgroundTasks.isEmpty() && !backgroundPaused)) {
+        if (!tasks.isEmpty() || !computations.isEmpty() || !backgroundTasks.isEmpty()) {
             ioLoop.runNow();
             return;
         }
@@ -351,15 +348,10 @@ final class NettyEventLoop implements Scheduler {
             runTasks();
             runFlushes();
         }
-        if (backgroundTasks.isEmpty() || backgroundPaused) {
+        if (backgroundTasks.isEmpty()) {
             lastBackgroundNanos = pollNanos;
         } else if (isIdle || pollNanos - lastBackgroundNanos >= BACKGROUND_PERIOD_NANOS) {
-            long pauseNanos = backgroundPacer.runStep(
-                    () -> runBackgroundSlice(isIdle ? SLICE_NANOS : BACKGROUND_PERIOD_NANOS / 5));
-            if (pauseNanos > 0) {
-                backgroundPaused = true;
-                schedule(pauseNanos, () -> backgroundPaused = false);
-            }
+            runBackgroundSlice(isIdle ? SLICE_NANOS : BACKGROUND_PERIOD_NANOS / 5);
         }
         stallDetector.endTurn(clock.monotonicNanos());
     }

@@ -3,7 +3,6 @@ package org.australis.runtime;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 
 /** The threads that run the steps of fragments. An expensive step gets a thread of its own, and short ones share a queue. */
 final class StepWorkers {
@@ -18,12 +17,7 @@ final class StepWorkers {
         queue = ThreadPools.createPool(name + "-short-step", QUEUE_THREAD_COUNT);
         livePool = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name(name + "-step-", 1).factory());
-        ThreadFactory factory =
-                Thread.ofPlatform().daemon().name(name + "-replay-", 1).factory();
-        backgroundPool = Executors.newCachedThreadPool(task -> factory.newThread(() -> {
-            BackgroundWorkers.lowerThreadPriority();
-            task.run();
-        }));
+        backgroundPool = Executors.newCachedThreadPool(BackgroundWorkers.createThreadFactory(name + "-replay"));
     }
 
     Executor getExecutor(boolean isBackground) {

@@ -37,8 +37,7 @@ final class MeteredLoop {
     private final EventQueue events;
     private final SimulatedHost host;
     private final WorkAccount account;
-    private final PacedWorkerPool backgroundPool;
-    private final SimulatedPacer pacer = new SimulatedPacer();
+    private final BackgroundWorkerPool backgroundPool;
     private final Queue<Runnable> unpolledEvents = new ArrayDeque<>();
     private final Queue<Runnable> networkEvents = new ArrayDeque<>();
     private final Queue<Runnable> dueTimers = new ArrayDeque<>();
@@ -62,7 +61,6 @@ final class MeteredLoop {
     private final Queue<Long> arrivalTimes = new ArrayDeque<>();
 
     private long lastBackgroundTime;
-    private long backgroundResumeTime;
     private long nextWakeUpTime = Timestamps.BEGINNING;
     private int offloadedCount;
     private boolean isIdle = true;
@@ -73,7 +71,7 @@ final class MeteredLoop {
         this.events = events;
         this.host = host;
         this.account = account;
-        backgroundPool = new PacedWorkerPool(events, host);
+        backgroundPool = new BackgroundWorkerPool(events, host);
     }
 
     /** Returns by how much the process's clocks are ahead of the world's. */
@@ -265,7 +263,7 @@ final class MeteredLoop {
     }
 
     private boolean hasBackgroundWork() {
-        return !backgroundTasks.isEmpty() && getTime() >= backgroundResumeTime;
+        return !backgroundTasks.isEmpty();
     }
 
     private void runComputationPhase(Runnable continuation) {
@@ -284,15 +282,8 @@ final class MeteredLoop {
             runTurn();
         } else {
             long startTime = getTime();
-            long startCpuNanos = account.getLoopNanos();
             runBackgroundSlice(startTime + (hasForegroundWork ? BACKGROUND_PERIOD_NANOS / 5 : SLICE_NANOS), () -> {
                 lastBackgroundTime = getTime();
-                long pauseNanos =
-                        pacer.recordWork(lastBackgroundTime - startTime, account.getLoopNanos() - startCpuNanos);
-                if (pauseNanos > 0) {
-                    backgroundResumeTime = getTime() + pauseNanos;
-                    events.add(pauseNanos, this::wakeUp);
-                }
                 runTurn();
             });
         }

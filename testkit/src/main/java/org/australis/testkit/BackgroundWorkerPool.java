@@ -3,23 +3,21 @@ package org.australis.testkit;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** The low-priority threads of {@code BackgroundWorkers}. Each pauses after it has waited for a core. */
-final class PacedWorkerPool {
+/** The low-priority threads of {@code BackgroundWorkers}. */
+final class BackgroundWorkerPool {
     private static final int MAX_THREAD_COUNT = 6;
 
     private record Job(long cpuNanos, Runnable callback) {}
 
     private final EventQueue events;
     private final SimulatedHost host;
-    private final Queue<SimulatedPacer> idleThreads = new ArrayDeque<>();
     private final Queue<Job> waitingJobs = new ArrayDeque<>();
+    private int idleThreadCount;
 
-    PacedWorkerPool(EventQueue events, SimulatedHost host) {
+    BackgroundWorkerPool(EventQueue events, SimulatedHost host) {
         this.events = events;
         this.host = host;
-        for (int count = Math.clamp(host.getCoreCount() - 1, 1, MAX_THREAD_COUNT); count > 0; count--) {
-            idleThreads.add(new SimulatedPacer());
-        }
+        idleThreadCount = Math.clamp(host.getCoreCount() - 1, 1, MAX_THREAD_COUNT);
     }
 
     void submitJob(long cpuNanos, Runnable callback) {
@@ -32,16 +30,15 @@ final class PacedWorkerPool {
     }
 
     private void startJob() {
-        if (idleThreads.isEmpty() || waitingJobs.isEmpty()) {
+        if (idleThreadCount == 0 || waitingJobs.isEmpty()) {
             return;
         }
-        SimulatedPacer thread = idleThreads.remove();
+        idleThreadCount--;
         Job job = waitingJobs.remove();
-        long startTime = events.getTime();
         host.runJob(job.cpuNanos(), true, () -> {
             job.callback().run();
-            events.add(thread.recordWork(events.getTime() - startTime, job.cpuNanos()), () -> {
-                idleThreads.add(thread);
+            events.add(0, () -> {
+                idleThreadCount++;
                 startJob();
             });
         });
