@@ -163,10 +163,10 @@ class ReplicaReplacerTest {
 
         List<String> nodes = Stream.generate(
                         () -> selector.selectNode(query, 0, 0, LOST_NODE, List.of("r01-n03", "r01-n04", "r01-n05")))
-                .limit(33)
+                .limit(43)
                 .toList();
 
-        assertThat(nodes.subList(0, 32)).containsOnly(nodes.getFirst()).doesNotContain(nodes.getLast());
+        assertThat(nodes.subList(0, 42)).containsOnly(nodes.getFirst()).doesNotContain(nodes.getLast());
     }
 
     private List<String> listReplicas() {

@@ -179,8 +179,7 @@ public final class RecordReader implements SessionHandler {
         fetch = new Fetch(
                 endpoint.messenger()
                         .connect(replicas.get(replicaIndex % replicas.size()), Service.FEED, TrafficClass.BULK, this),
-                new FeedRequest.Fetch(
-                        new FeedId(version.id(), version.stages().size() - 1, 0, 0), receivedEnd, to));
+                new FeedRequest.Fetch(new FeedId(version.id(), version.stages().size() - 1, 0, 0), receivedEnd, to));
     }
 
     private QueryEntry findVersion() {
