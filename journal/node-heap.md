@@ -40,3 +40,17 @@ host's memory, however many shared it. `NodeJvmOptions` now defines the options 
 
 A user's `-Xmx` is passed to that first JVM, since a smaller heap than the computed `-Xms` would not start. The young generation stops
 growing at 896 MiB. The pauses of deployed nodes have not been measured again.
+
+## The old generation of a node with heads
+
+Once live data exceeds the old generation, the serial collector makes only full collections. At 7/16 young that limit was 144 MiB, which nodes with large groups passed after healing.
+Each cell is one 30 s storm on 36 nodes and an idle 32-core machine, with and without `BackgroundPacer`, alternately. Each row has its own seed.
+
+| Collector | Full collections | Correction | Late rows | Healthy cores |
+|---|---|---|---|---|
+| Serial, 112 MiB young | 142; 125 | Under 15 s; 14.0 s | Not verified in time; 2 | 7.3; 7.1 |
+| Serial, 72 MiB young | 90; 103 | 12.7 s; 13.5 s | 145; 0 | 7.2; 7.1 |
+| The same with `--query-regions r01,r07` | 741; 669 | Not within 25 s | | 7.1; 6.8 |
+| G1, with `--query-regions r01,r07` | 387; 318 | Not within 25 s | | 6.9; 7.2 |
+
+The young generation is now 9/32. G1 did not end the collapse, so it was not adopted. The pacer made no difference beyond the noise, and is deleted.

@@ -15,21 +15,21 @@ from local_cluster import LocalCluster
 import australis
 
 START = datetime(2020, 1, 1, tzinfo=UTC)
-BRIGHT_PULSES = "SELECT ts, snr FROM bright_pulses ORDER BY snr DESC"
+BRIGHT_PULSES = "SELECT ts, snr FROM bright_flares ORDER BY snr DESC"
 
 
 @pytest.fixture(scope="module")
 def postgres_url(cluster: LocalCluster) -> Iterator[str]:
-    """Create the table `pulses` and the record `bright_pulses`, and put the credentials into the environment."""
+    """Create the table `flares` and the record `bright_flares`, and put the credentials into the environment."""
     with australis.connect(cluster.directory, timeout=300) as client, pytest.MonkeyPatch.context() as patch:
         client.execute_sql("""
-            CREATE TABLE pulses (ts TIMESTAMP(6) NOT NULL, snr DOUBLE, name VARCHAR);
-            CREATE STREAM 'dish' INTO pulses WITH (region = 'r01');
-            CREATE QUERY bright_pulses AS SELECT * FROM pulses WHERE snr > 7""")
-        writer = client.open_writer("pulses", "dish")
+            CREATE TABLE flares (ts TIMESTAMP(6) NOT NULL, snr DOUBLE, name VARCHAR);
+            CREATE STREAM 'dish' INTO flares WITH (region = 'r01');
+            CREATE QUERY bright_flares AS SELECT * FROM flares WHERE snr > 7""")
+        writer = client.open_writer("flares", "dish")
         rows = [{"ts": START + timedelta(seconds=index), "snr": index, "name": f"p'{index}"} for index in range(10)]
         writer.send_rows(rows, until=START + timedelta(seconds=10))
-        assert len(client.read_dataframe("bright_pulses", until=START + timedelta(seconds=10))) == 2
+        assert len(client.read_dataframe("bright_flares", until=START + timedelta(seconds=10))) == 2
         patch.setenv("PGPASSWORD", (cluster.directory / "admin.token").read_text().strip())
         patch.setenv("PGSSLROOTCERT", str(cluster.directory / "ca.crt"))
         yield client.get_status()["nodes"][0]["postgres_url"]
@@ -46,14 +46,14 @@ def run_psql(url: str, command: str) -> str:
 
 
 def test_read_sql_returns_typed_columns_and_the_frontier(client: australis.Client) -> None:
-    frame = client.read_sql("SELECT MAX(ts) AS ts, COUNT(*) AS n, 0.12345678901234567890 AS exact FROM pulses")
+    frame = client.read_sql("SELECT MAX(ts) AS ts, COUNT(*) AS n, 0.12345678901234567890 AS exact FROM flares")
     assert frame.iloc[0].tolist() == [START + timedelta(seconds=9), 10, Decimal("0.12345678901234567890")]
     assert "complete up to 2020-01-01T00:00:10Z" in frame.attrs["message"]
 
 
 def test_read_sql_raises_a_failure_that_follows_rows(client: australis.Client) -> None:
     with pytest.raises(australis.AustralisError, match="more than one row"):
-        client.read_sql("SELECT REPEAT(name, 20000) FROM pulses; SELECT (SELECT snr FROM pulses)")
+        client.read_sql("SELECT REPEAT(name, 20000) FROM flares; SELECT (SELECT snr FROM flares)")
 
 
 def test_pandas_reads_through_sqlalchemy(postgres_url: str, client: australis.Client) -> None:
@@ -72,7 +72,7 @@ def test_psycopg_parameters_stay_values(postgres_url: str, is_binary: bool) -> N
         assert cursor.execute("SELECT %s, %s, %s, %s, %s, %s, %s, %s, %s", values).fetchall() == [values]
         for name, expected_rows in [("p'3", [([3.0],)]), ("' OR ''='", [(None,)])] * 4:
             assert (
-                cursor.execute("SELECT ARRAY_AGG(snr) FROM pulses WHERE name = %s", [name]).fetchall() == expected_rows
+                cursor.execute("SELECT ARRAY_AGG(snr) FROM flares WHERE name = %s", [name]).fetchall() == expected_rows
             )
 
 
@@ -80,11 +80,11 @@ def test_psycopg_parameters_stay_values(postgres_url: str, is_binary: bool) -> N
     ("command", "expected_line"),
     [
         (BRIGHT_PULSES, "2020-01-01 00:00:09+00|9.0"),
-        (r"\dt", "public|bright_pulses|table|australis"),
-        (r"\d pulses", "ts|timestamp with time zone||not null|"),
+        (r"\dt", "public|bright_flares|table|australis"),
+        (r"\d flares", "ts|timestamp with time zone||not null|"),
         (r"\dn", "public|australis"),
         (
-            'SELECT floor(extract(epoch from ts)/5)*5 AS "time", avg(snr) FROM pulses'
+            'SELECT floor(extract(epoch from ts)/5)*5 AS "time", avg(snr) FROM flares'
             " WHERE ts BETWEEN '2020-01-01T00:00:00Z' AND '2020-01-01T06:00:00Z' GROUP BY 1 ORDER BY 1",
             "1577836805|7.0",
         ),
@@ -95,5 +95,5 @@ def test_psql_selects_and_lists(postgres_url: str, command: str, expected_line: 
 
 
 def test_psql_subscribes(postgres_url: str) -> None:
-    lines = run_psql(postgres_url, "COPY (SUBSCRIBE bright_pulses UNTIL '2020-01-01 00:00:10') TO STDOUT").splitlines()
+    lines = run_psql(postgres_url, "COPY (SUBSCRIBE bright_flares UNTIL '2020-01-01 00:00:10') TO STDOUT").splitlines()
     assert [row["values"]["snr"] for line in lines for row in json.loads(line).get("rows", [])] == [8, 9]

@@ -45,7 +45,7 @@ class NodeJvmOptionsTest {
 
     @Test
     void heapOptionOfTheUserSizesBothGenerations() throws IOException, InterruptedException {
-        assertThat(printOptions("first", "-Xmx256m")).contains("-Xms256m", "-Xmx256m", "-Xmn112m");
+        assertThat(printOptions("first", "-Xmx256m")).contains("-Xms256m", "-Xmx256m", "-Xmn72m");
     }
 
     private List<String> printOptions(String nodeName, String jvmOption) throws IOException, InterruptedException {

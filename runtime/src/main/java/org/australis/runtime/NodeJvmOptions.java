@@ -29,7 +29,7 @@ public final class NodeJvmOptions {
      */
     private static final int MIN_CORES_PER_OPTIMIZING_JVM = 2;
 
-    /** The young generation of a heap of 2 GiB, the largest that has been measured. More heap holds more state. */
+    /** The largest young generation that has been measured. More heap holds more state. */
     private static final long MAX_YOUNG_MEBIBYTES = 896;
 
     private static final Pattern HEAP_OPTION = Pattern.compile("-Xmx.*|-XX:(MaxHeapSize|MaxRAM\\w*)=.*");
@@ -63,8 +63,8 @@ public final class NodeJvmOptions {
         options.add("-XX:MaxDirectMemorySize=" + 2 * heapMebibytes + "m");
         // -XX:+AlwaysPreTouch would delay a restart, and map the heaps of idle nodes.
         options.add("-Daustralis.preTouchMebibytes=" + heapMebibytes);
-        // Caches and open panes live for seconds. Promoted, they would cause a full collection twice a minute.
-        options.add("-Xmn" + Math.min(MAX_YOUNG_MEBIBYTES, heapMebibytes * 7 / 16) + "m");
+        // Open panes should die young, but every collection is a full one once live data exceeds the old generation.
+        options.add("-Xmn" + Math.min(MAX_YOUNG_MEBIBYTES, heapMebibytes * 9 / 32) + "m");
         options.addAll(List.of("-XX:SurvivorRatio=3", "-XX:TargetSurvivorRatio=90"));
         // A busy disk must not extend a pause.
         options.add("-Xlog:async");
