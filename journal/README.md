@@ -11,8 +11,9 @@ One file per design decision: the problem, the options, the measurements and wha
 | [astronomy-functions](astronomy-functions.md) | Astronomy functions and regular expressions |
 | [backlog-priority](backlog-priority.md) | Backlog runs on spare capacity |
 | [backlog-transfer](backlog-transfer.md) | An ingest backlog is compressed, striped, and yields to live segments |
-| [bulk-commit](bulk-commit.md) | A backlog costs per byte |
+| [backup](backup.md) | Backup and restore |
 | [baseline](baseline.md) | The baseline |
+| [bulk-commit](bulk-commit.md) | A backlog costs per byte |
 | [calcite-front-end](calcite-front-end.md) | How much of Calcite to use |
 | [catalog-large-values](catalog-large-values.md) | Large catalog values as small entries |
 | [catalog-on-microraft](catalog-on-microraft.md) | The catalog on MicroRaft |
@@ -56,12 +57,14 @@ One file per design decision: the problem, the options, the measurements and wha
 | [input-protocol](input-protocol.md) | Rows travel to the query |
 | [interval-join](interval-join.md) | Interval join |
 | [kafka](kafka.md) | Kafka |
+| [lane-trees](lane-trees.md) | Lanes across stages: trees of numbered events |
 | [lanes-under-overload](lanes-under-overload.md) | A head's lanes under overload |
 | [late-is-not-absent](late-is-not-absent.md) | Busy producers are waited for; when a span is revised |
 | [later-stages-model](later-stages-model.md) | A model of lanes across stages |
 | [limits-tested](limits-tested.md) | Tests of the documented limits |
 | [live-copies](live-copies.md) | Sources always send to both home members |
 | [live-input](live-input.md) | Live input |
+| [live-path](live-path.md) | The live path of a node with many heads |
 | [long-lookbacks](long-lookbacks.md) | A correction that cannot end gives up its tentative lane |
 | [lost-files](lost-files.md) | A lost Raft log, chunk or spool file |
 | [lost-regions](lost-regions.md) | Replacing the replicas of a lost region |
@@ -74,6 +77,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [node-operations](node-operations.md) | Draining, removing and restarting nodes |
 | [one-pass-revision](one-pass-revision.md) | A revision follows its changes in one pass |
 | [one-redo-per-fragment](one-redo-per-fragment.md) | One replica redoes, and its peers copy |
+| [one-shot-select](one-shot-select.md) | One-shot SELECT |
 | [operator-scaling](operator-scaling.md) | Cost of the operators at ten times the rows |
 | [operator-tuning](operator-tuning.md) | Tuning the operators |
 | [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
@@ -109,10 +113,11 @@ One file per design decision: the problem, the options, the measurements and wha
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
 | [security](security.md) | Certificates for nodes, tokens for clients |
 | [session-layer](session-layer.md) | Session layer |
+| [shared-scans](shared-scans.md) | Forks, skipped groups and shared scans |
 | [silent-sources](silent-sources.md) | Connected sources that send nothing |
 | [silent-wrong-values](silent-wrong-values.md) | Wide decimals, numbers in `set`, later headers, and stored plans |
-| [simulation-gaps](simulation-gaps.md) | Why 141,857 seeds missed 22 faults |
 | [simulation](simulation.md) | Whole-cluster simulation |
+| [simulation-gaps](simulation-gaps.md) | Why 141,857 seeds missed 22 faults |
 | [sliced-oracle](sliced-oracle.md) | The gate of a ten-minute run |
 | [soak](soak.md) | Driving the soak's violations down |
 | [source-spool](source-spool.md) | A source that survives its own crash |
@@ -128,6 +133,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [trimmed-resend](trimmed-resend.md) | Resending rows that the retention has removed |
 | [value-index](value-index.md) | Joins on a hot key |
 | [wan-emulation](wan-emulation.md) | WAN emulation |
+| [webhooks](webhooks.md) | Webhooks |
 | [why-a-cluster](why-a-cluster.md) | Why a cluster |
 | [why-a-new-engine](why-a-new-engine.md) | Why not an existing engine |
 | [window-aggregation](window-aggregation.md) | Window aggregation, top-N, OVER and sessions |
