@@ -14,5 +14,5 @@ query starts no earlier than the trim limit.
 
 **Cost.** The wire protocol is version 4.
 
-**Tests.** `StreamMembershipTest.streamInATrimmedRegionKeepsTheOpenWindow`. `soak --streams` finds the planted bug
-`channel-opens-before-first-stream`.
+**Tests.** `StreamMembershipTest.streamInATrimmedRegionKeepsTheOpenWindow`. The planted bug is now
+`scan-reads-before-first-stream`.

@@ -1,6 +1,6 @@
 # N443: sites that are often late make the labels of tentative output expensive
 
-Status: fixed
+Status: open
 
 - **Found by** the lanes tester, a model, after the [absent spans](K12-vanishing-tentative-rows.md#absent-spans) of K12 were added.
 - **Symptom.** Of 60 sites, one was silent and 57 were repeatedly 2.5 to 4 s late, at 600 rows/s, under a `LAG` and a `CUMULATE` of 10 minutes. With the whole cluster
@@ -23,4 +23,4 @@ Status: fixed
   has checked. The first label of a session and those of fetched segments are still sent whole, so the earlier test stays as
   `spansOfRepeatedlyLateSitesAtMostDoubleAWholeLabel`, which is expected to fail.
 
-**Resolution.** The merging of labels at each stage is deleted. Fetches also send only the changes of a label; the first of a session is still whole. The load above was not measured again.
+**On the new runtime.** The merging of labels at each stage is deleted. Fetches also send only the changes of a label; the first of a session is still whole. The load above was not measured again.

@@ -11,6 +11,7 @@ import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.feed.MissingInput;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LabelSizeTest {
     private static final List<MissingInput> MISSING = List.of(new MissingInput(
@@ -28,8 +29,7 @@ class LabelSizeTest {
         LabelCodec receiver = new LabelCodec();
         List<AbsentSpan> spans = new ArrayList<>();
         for (int second = 0; second < 200; second++) {
-            spans.addFirst(new AbsentSpan(
-                    0, IntList.of(second % 20, second % 20 + 1), second * SECOND, (second + 3) * SECOND, 600 * SECOND));
+            spans.addFirst(createLateSpan(second));
             Label label = new Label(MISSING, List.copyOf(spans), 1);
 
             byte[] bytes = encodeLabel(sender, label);
@@ -37,6 +37,19 @@ class LabelSizeTest {
             assertThat(bytes.length).isLessThanOrEqualTo(2 * encodeLabel(new LabelCodec(), Label.of(MISSING)).length);
             assertThat(receiver.read(new WireReader(bytes))).isEqualTo(label);
         }
+    }
+
+    /** The first label of a session or a fetch is sent whole. */
+    @Test
+    @ExpectedToFail(value = "N443", withExceptions = AssertionError.class)
+    void spansOfRepeatedlyLateSitesAtMostDoubleAWholeLabel() {
+        Label label = new Label(
+                MISSING,
+                IntStream.range(0, 200).mapToObj(LabelSizeTest::createLateSpan).toList(),
+                1);
+
+        assertThat(encodeLabel(new LabelCodec(), label).length)
+                .isLessThanOrEqualTo(2 * encodeLabel(new LabelCodec(), Label.of(MISSING)).length);
     }
 
     @Test
@@ -57,5 +70,10 @@ class LabelSizeTest {
         WireWriter writer = new WireWriter();
         codec.write(writer, label);
         return writer.toByteArray();
+    }
+
+    private static AbsentSpan createLateSpan(int second) {
+        return new AbsentSpan(
+                0, IntList.of(second % 20, second % 20 + 1), second * SECOND, (second + 3) * SECOND, 600 * SECOND);
     }
 }
