@@ -45,7 +45,7 @@ final class LaneDriver implements StepExecutor.Listener {
     private final ArrayDeque<Runnable> stateWaiters = new ArrayDeque<>();
 
     private long newestOutputOriginNanos = OriginTimeline.NO_ORIGIN;
-    private @Nullable StableReplay replay;
+    private @Nullable BacklogSource replay;
     private boolean isClosed;
 
     LaneDriver(
@@ -77,7 +77,7 @@ final class LaneDriver implements StepExecutor.Listener {
         return confirmer;
     }
 
-    void setReplay(StableReplay newReplay) {
+    void setReplay(BacklogSource newReplay) {
         replay = newReplay;
     }
 
@@ -333,7 +333,7 @@ final class LaneDriver implements StepExecutor.Listener {
         beginStep(new LaneStep(state, limitedPlan, label, read, isBacklog), read);
     }
 
-    private boolean tryBeginSliceStep(StableReplay source, LaneState state) {
+    private boolean tryBeginSliceStep(BacklogSource source, LaneState state) {
         long limit =
                 union.getHooks().limitStep(state.getLane(), Math.min(union.getStableFrontier(), findStableStepLimit()));
         long from = source.findStepStart();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Decides how the stable lane of a head gets through a backlog: it reads the rows itself, takes the results of replay jobs, or stands
  * by for a peer. The choice affects no row of the output.
  */
-final class StableReplay implements ReplayReader.Consumer {
+final class StableReplay implements BacklogSource, ReplayReader.Consumer {
     private final ReplayService service;
 
     private final FragmentId fragment;
@@ -78,7 +78,8 @@ final class StableReplay implements ReplayReader.Consumer {
                 .addRole(fragment, () -> query.getReplicas(fragment.stage(), fragment.partition()), this::updateRole);
     }
 
-    boolean isStandby() {
+    @Override
+    public boolean isStandby() {
         return role.isStandby();
     }
 
@@ -96,13 +97,13 @@ final class StableReplay implements ReplayReader.Consumer {
         role.endStandby(getNowNanos());
     }
 
-    /** Returns the start of the next step over a slice. The operators that the jobs replace need no warm-up. */
-    long findStepStart() {
+    @Override
+    public long findStepStart() {
         return includesStage ? getState().getOutputFrontier() : getState().getCursor();
     }
 
-    /** Returns whether the lane takes its next step from {@link #readSlice}, or else waits. It opens or closes the reader. */
-    boolean updateReader() {
+    @Override
+    public boolean updateReader() {
         long from = findStepStart();
         if (role.isStandby() || !shouldUseJobs(from)) {
             closeReader();
@@ -113,11 +114,8 @@ final class StableReplay implements ReplayReader.Consumer {
         return reader != null;
     }
 
-    /**
-     * Returns the input of the stable lane's step from {@link #findStepStart} until at most {@code limit}. If no job can compute it, the
-     * step is ended and the future never completes.
-     */
-    CompletableFuture<StepInput> readSlice(long limit) {
+    @Override
+    public CompletableFuture<StepInput> readSlice(long limit) {
         long from = findStepStart();
         CompletableFuture<ReplaySlice> read = Objects.requireNonNull(reader).readSlice(from, limit);
         CompletableFuture<StepInput> result = read.thenApply(slice -> {
@@ -132,6 +130,11 @@ final class StableReplay implements ReplayReader.Consumer {
     void close() {
         closeReader();
         service.getRoles().removeRole(fragment);
+    }
+
+    @Override
+    public long getCommittedFrontier() {
+        return union.getStableFrontier();
     }
 
     @Override
@@ -174,7 +177,8 @@ final class StableReplay implements ReplayReader.Consumer {
     private boolean shouldUseJobs(long from) {
         if (reader != null) {
             return from >= reader.getCursor()
-                    && (reader.isAssigned(from) || (!isBlocked(from) && hasBacklog(from, minBacklogDuration)));
+                    && (reader.isAssigned(from)
+                            || (!isBlocked(from) && isBehind(from, minBacklogDuration) && from < findBacklogEnd()));
         }
         long probeTime = Timestamps.add(from, minBacklogDuration);
         // The lane's own first read skips the time before the first row, which jobs would have to search.

@@ -16,6 +16,8 @@ public final class ReplayReader {
         /** Returns the time up to which jobs may run ahead. A slice can end at an earlier result. */
         long findReplayLimit();
 
+        long getCommittedFrontier();
+
         /** Returns the shortest span whose warm-up is a small part of its work. */
         long findMinJobDuration();
 
@@ -84,6 +86,11 @@ public final class ReplayReader {
 
     long findMinJobDuration() {
         return consumer.findMinJobDuration();
+    }
+
+    /** Returns whether further commits can extend {@code gap}. */
+    boolean canGrow(Span gap) {
+        return gap.to() >= consumer.getCommittedFrontier();
     }
 
     boolean isWaiting() {

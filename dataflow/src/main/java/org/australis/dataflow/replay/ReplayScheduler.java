@@ -211,6 +211,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
         return gaps.entrySet().stream()
                         .anyMatch(gap -> gap.getValue().to()
                                 >= sizer.findJobEnd(gap.getValue().from()))
+                || gaps.entrySet().stream().noneMatch(gap -> gap.getKey().canGrow(gap.getValue()))
                 || (hasBlockedReader(gaps)
                         && listRunningJobs().stream()
                                 .noneMatch(job -> job.isNextFor(ReplayReader::isWaiting)

@@ -103,8 +103,12 @@ final class HeadFixture implements StageOutput {
 
     /** The stable lane continues from a checkpoint at {@code cursor}. */
     HeadFixture(long cursor) {
+        this(cursor, 0);
+    }
+
+    HeadFixture(long cursor, long stageLookback) {
         feed = new Feed(environment.storage(), "output", cursor);
-        DeployedQuery query = createQuery(environment.capacities());
+        DeployedQuery query = createQuery(environment.capacities(), stageLookback);
         MissingInput identity = query.describeFragment(MissingInput.Cause.BACKLOG, 0, 0);
         HeadProgram program = HeadProgram.compileScans(
                 query, PlanFragment.FIRST, query.compile(new QueryPlan.StageInput(false, 0), identity));
@@ -123,6 +127,10 @@ final class HeadFixture implements StageOutput {
                 this,
                 new ScanErrorCounter());
         context.ticker().addListener(driver::updateLanes);
+    }
+
+    LaneDriver getDriver() {
+        return driver;
     }
 
     InMemoryScanReader getReader() {
@@ -220,7 +228,7 @@ final class HeadFixture implements StageOutput {
                 .toList();
     }
 
-    private static DeployedQuery createQuery(Capacities capacities) {
+    private static DeployedQuery createQuery(Capacities capacities, long stageLookback) {
         PlanNode count = new PlanNode.WindowAggregate(
                 new PlanNode.Input(0, SCHEMA),
                 PlanNode.WindowAggregate.Phase.SINGLE,
@@ -242,7 +250,7 @@ final class HeadFixture implements StageOutput {
                         List.of(new QueryPlan.StageInput(true, 0)),
                         new PlanNode.Input(0, count.schema()),
                         1,
-                        0,
+                        stageLookback,
                         List.of())),
                 List.of(),
                 0,

@@ -5,6 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.AbsentSpan;
@@ -45,6 +46,44 @@ class LaneDriverTest {
         assertThat(head.listStableCounts()).hasSize(6).containsOnly(20L);
         assertThat(head.countProcessedRows()).isEqualTo(120);
         assertThat(head.countLanes()).isOne();
+    }
+
+    @Test
+    void laneAtConfirmableOutputWarmsUpForACheckpointAlthoughAJobCoversThatOutput() {
+        HeadFixture replaying = new HeadFixture(0, SECOND / 2);
+        LaneDriver driver = replaying.getDriver();
+        replaying.sendLiveRows(10 * SECOND, 0, 1);
+        replaying.getReader().commitRows(8 * SECOND);
+        replaying.sendLiveRows(10 * SECOND + 2 * HeadFixture.TICK, 0, 1);
+        assertThat(driver.getStates().getStableState().isUsable()).isFalse();
+        driver.setReplay(new BacklogSource() {
+            @Override
+            public boolean isStandby() {
+                return false;
+            }
+
+            @Override
+            public boolean updateReader() {
+                return true;
+            }
+
+            @Override
+            public long findStepStart() {
+                return driver.getStates().getStableState().getOutputFrontier();
+            }
+
+            @Override
+            public CompletableFuture<StepInput> readSlice(long limit) {
+                return new CompletableFuture<>();
+            }
+        });
+        CompletableFuture<Void> checkpoint = new CompletableFuture<>();
+        replaying.getReader().commitRows(10 * SECOND + 2 * HeadFixture.TICK);
+        driver.runWithStableState(() -> checkpoint.complete(null));
+        replaying.commitRows();
+
+        assertThat(checkpoint).isDone();
+        assertThat(replaying.listStableCounts()).hasSize(10).containsOnly(20L);
     }
 
     @Test
