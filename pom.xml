@@ -266,7 +266,9 @@
             <executions>
               <execution>
                 <id>default-testResources</id>
-                <phase>none</phase>
+                <configuration>
+                  <skip>true</skip>
+                </configuration>
               </execution>
             </executions>
           </plugin>
@@ -275,7 +277,9 @@
             <executions>
               <execution>
                 <id>default-testCompile</id>
-                <phase>none</phase>
+                <configuration>
+                  <skip>true</skip>
+                </configuration>
               </execution>
             </executions>
           </plugin>
