@@ -108,6 +108,13 @@ def test_rows_after_a_stable_replacement_are_kept() -> None:
     assert "tentative 10-20 a[5] b[3]" in lines
 
 
+@pytest.mark.xfail(reason="K12", raises=AssertionError, strict=True)
+def test_rows_of_a_replacement_that_is_not_yet_stable_are_kept() -> None:
+    """The new version has produced both events, but no event names its version."""
+    first, second = create_event(10, 20, "a", (11, 5)), create_event(10, 20, "b", (11, 3))
+    assert "tentative 10-20 a[5] b[3]" in read_connections([first], [second], second_query_id=2, boundary=5)
+
+
 def test_only_rows_before_the_boundary_of_a_new_version_are_kept() -> None:
     first, second = create_event(0, 10, "a", (1, 5), (7, 6)), create_event(0, 10, "b", (1, 3), (7, 4))
     lines = read_connections([first], [second], second_query_id=2, boundary=5)
