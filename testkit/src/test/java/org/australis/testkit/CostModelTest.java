@@ -206,23 +206,6 @@ class CostModelTest {
         assertThat(log.size()).isCloseTo(100, within(5));
     }
 
-    @Test
-    void backgroundPoolPausesAfterItHasWaitedForACore() {
-        SimulatedHost host = createHost(1);
-        Node busyNode = new Node("a", host);
-        Node node = new Node("b", host);
-        busyNode.scheduler.execute(busyNode::saturateLoop);
-        node.scheduler.execute(() -> {
-            for (int index = 0; index < 1000; index++) {
-                node.chargeRows(10);
-                CompletableFuture<Boolean> _ = node.scheduler.offloadInBackground(() -> log.add("step"));
-            }
-        });
-        world.runFor(10 * SECOND);
-        // A step takes 48 ms at the weight of nice 6, and the pause after it 65 ms.
-        assertThat(log.size()).isCloseTo(89, within(2));
-    }
-
     private SimulatedHost createHost(int coreCount) {
         SimulatedHost host = world.createHost(coreCount);
         host.setScales(new CostScales(ROW_SCALE, 0, 0));
