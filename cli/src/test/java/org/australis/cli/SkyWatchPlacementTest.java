@@ -37,17 +37,7 @@ class SkyWatchPlacementTest {
 
     @Test
     void headsShareTheirSelections() {
-        SimulatedCluster cluster = SimulatedSkyWatch.startCluster(
-                new SimulatedWorld(1), new LocalClusterOptions(REGION_COUNT, 3, WanProfile.RING));
-        cluster.executeSql(SkyWatchWorkload.formatSchemaSql(null));
-        cluster.await(
-                cluster.getAdmin().loadReferenceTable(SkyWatchWorkload.KNOWN_SOURCES_TABLE, traffic.getKnownSources()));
-        IntStream.range(0, REGION_COUNT)
-                .mapToObj(SkyWatchWorkload::formatStreamSql)
-                .forEach(cluster::executeSql);
-        cluster.executeSql(SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("")).stream()
-                .map(SkyWatchQuery::sql)
-                .collect(Collectors.joining("\n")));
+SimulatedCluster cluster = deployQueries(List.of());
 
         long wanByteCount = collectSelections(cluster.getCatalog()).entrySet().stream()
                 .filter(entry -> !cluster.getConfig()
@@ -75,15 +65,39 @@ class SkyWatchPlacementTest {
                                 .findRegion(member)
                                 .equals(partition.id().region())))
                 .toList();
-        assertThat(cluster.getCatalog().list(QueryEntry.KIND).stream()
-                        .filter(query -> query.name().matches("(beam_health|sky_hotspot|brightest).*"))
-                        .flatMap(query -> query.listOutputNodes().stream())
-                        .distinct())
+        assertThat(listNodes(cluster.getCatalog().list(QueryEntry.KIND), "(beam_health|sky_hotspot|brightest).*"))
                 .as("the nodes of the unselective families")
                 .doesNotContainAnyElementsOf(homeMembers);
     }
 
-    private static Map<Session, List<Selection>> collectSelections(CatalogSnapshot catalog) {
+    @Test
+void queryRegionsKeepEachUnselectiveFamilyOnFewNodes() {
+ List<QueryEntry> queries = deployQueries(List.of("r01", "r07")).getCatalog().list(QueryEntry.KIND);
+
+ assertThat(listNodes(queries, "(sky_hotspot|brightest).*")).hasSize(2).doesNotContainAnyElementsOf(listNodes(queries, "beam_health.*"));
+}
+
+private SimulatedCluster deployQueries(List<String> queryRegions) {
+        SimulatedCluster cluster = SimulatedSkyWatch.startCluster(
+                new SimulatedWorld(1), new LocalClusterOptions(REGION_COUNT, 3, WanProfile.RING));
+        cluster.executeSql(SkyWatchWorkload.formatSchemaSql(null));
+        cluster.await(
+                cluster.getAdmin().loadReferenceTable(SkyWatchWorkload.KNOWN_SOURCES_TABLE, traffic.getKnownSources()));
+        IntStream.range(0, REGION_COUNT)
+                .mapToObj(SkyWatchWorkload::formatStreamSql)
+                .forEach(cluster::executeSql);
+        cluster.executeSql(SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("")).stream()
+                .map(query -> SkyWatchWorkload.placeChains(query, queryRegions).sql())
+                .collect(Collectors.joining("\n")));
+
+return cluster;
+}
+
+private static List<String> listNodes(List<QueryEntry> queries, String namePattern) {
+ return queries.stream().filter(query -> query.name().matches(namePattern)).flatMap(query -> query.listOutputNodes().stream()).distinct().toList();
+}
+
+private static Map<Session, List<Selection>> collectSelections(CatalogSnapshot catalog) {
         Map<Session, List<Selection>> selections = new HashMap<>();
         for (QueryEntry query : catalog.list(QueryEntry.KIND)) {
             for (QueryPlan.StageInput input : query.plan().stages().getFirst().inputs()) {

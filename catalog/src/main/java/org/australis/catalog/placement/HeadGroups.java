@@ -23,10 +23,10 @@ import org.australis.engine.plan.QueryPlan;
  * it is full. The planner has no statistics; journal/head-placement.md has the measurements behind the estimates.
  */
 final class HeadGroups {
-    private static final int MAX_HEADS_PER_NODE = 48;
+    private static final int MAX_HEADS_PER_GROUP = 48;
 
     /** With a tentative copy, this state takes a quarter of a 256 MiB heap. */
-    private static final double MAX_STATE_BYTES_PER_NODE = 32 << 20;
+ private static final double MAX_STATE_BYTES_PER_NODE = 32 << 20;
 
     /** The state of a scan of all streams, and of the operators that read it. */
     private static final double SCAN_STATE_BYTES = 768 << 10;
@@ -80,10 +80,8 @@ final class HeadGroups {
 
     /** Returns whether {@code node} has a head with selections similar to those of {@code plan}, and the capacity for another. */
     boolean canJoinGroup(String node, QueryPlan plan) {
-        List<QueryPlan> plans = plansByNode.getOrDefault(node, List.of());
-        return plans.size() < MAX_HEADS_PER_NODE
-                && getStateBytes(node) + findStateBytes(plan) <= MAX_STATE_BYTES_PER_NODE
-                && plans.stream().anyMatch(other -> hasSimilarScans(plan, other));
+        long headCount = plansByNode.getOrDefault(node, List.of()).stream().filter(other -> hasSimilarScans(plan, other)).count();
+return headCount > 0 && headCount < MAX_HEADS_PER_GROUP && (findStateBytes(plan) == 0 || getStateBytes(node) + findStateBytes(plan) <= MAX_STATE_BYTES_PER_NODE);
     }
 
     /**
