@@ -19,7 +19,6 @@ import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
-import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
 import org.australis.simulation.SimulatedCluster;
@@ -37,7 +36,7 @@ class SkyWatchPlacementTest {
 
     @Test
     void headsShareTheirSelections() {
-SimulatedCluster cluster = deployQueries(List.of());
+        SimulatedCluster cluster = deployQueries(List.of());
 
         long wanByteCount = collectSelections(cluster.getCatalog()).entrySet().stream()
                 .filter(entry -> !cluster.getConfig()
@@ -71,13 +70,16 @@ SimulatedCluster cluster = deployQueries(List.of());
     }
 
     @Test
-void queryRegionsKeepEachUnselectiveFamilyOnFewNodes() {
- List<QueryEntry> queries = deployQueries(List.of("r01", "r07")).getCatalog().list(QueryEntry.KIND);
+    void queryRegionsKeepEachUnselectiveFamilyOnFewNodes() {
+        List<QueryEntry> queries =
+                deployQueries(List.of("r01", "r07")).getCatalog().list(QueryEntry.KIND);
 
- assertThat(listNodes(queries, "(sky_hotspot|brightest).*")).hasSize(2).doesNotContainAnyElementsOf(listNodes(queries, "beam_health.*"));
-}
+        assertThat(listNodes(queries, "(sky_hotspot|brightest).*"))
+                .hasSize(2)
+                .doesNotContainAnyElementsOf(listNodes(queries, "beam_health.*"));
+    }
 
-private SimulatedCluster deployQueries(List<String> queryRegions) {
+    private SimulatedCluster deployQueries(List<String> queryRegions) {
         SimulatedCluster cluster = SimulatedSkyWatch.startCluster(
                 new SimulatedWorld(1), new LocalClusterOptions(REGION_COUNT, 3, WanProfile.RING));
         cluster.executeSql(SkyWatchWorkload.formatSchemaSql(null));
@@ -90,14 +92,18 @@ private SimulatedCluster deployQueries(List<String> queryRegions) {
                 .map(query -> SkyWatchWorkload.placeChains(query, queryRegions).sql())
                 .collect(Collectors.joining("\n")));
 
-return cluster;
-}
+        return cluster;
+    }
 
-private static List<String> listNodes(List<QueryEntry> queries, String namePattern) {
- return queries.stream().filter(query -> query.name().matches(namePattern)).flatMap(query -> query.listOutputNodes().stream()).distinct().toList();
-}
+    private static List<String> listNodes(List<QueryEntry> queries, String namePattern) {
+        return queries.stream()
+                .filter(query -> query.name().matches(namePattern))
+                .flatMap(query -> query.listOutputNodes().stream())
+                .distinct()
+                .toList();
+    }
 
-private static Map<Session, List<Selection>> collectSelections(CatalogSnapshot catalog) {
+    private static Map<Session, List<Selection>> collectSelections(CatalogSnapshot catalog) {
         Map<Session, List<Selection>> selections = new HashMap<>();
         for (QueryEntry query : catalog.list(QueryEntry.KIND)) {
             for (QueryPlan.StageInput input : query.plan().stages().getFirst().inputs()) {

@@ -26,7 +26,7 @@ final class HeadGroups {
     private static final int MAX_HEADS_PER_GROUP = 48;
 
     /** With a tentative copy, this state takes a quarter of a 256 MiB heap. */
- private static final double MAX_STATE_BYTES_PER_NODE = 32 << 20;
+    private static final double MAX_STATE_BYTES_PER_NODE = 32 << 20;
 
     /** The state of a scan of all streams, and of the operators that read it. */
     private static final double SCAN_STATE_BYTES = 768 << 10;
@@ -80,8 +80,13 @@ final class HeadGroups {
 
     /** Returns whether {@code node} has a head with selections similar to those of {@code plan}, and the capacity for another. */
     boolean canJoinGroup(String node, QueryPlan plan) {
-        long headCount = plansByNode.getOrDefault(node, List.of()).stream().filter(other -> hasSimilarScans(plan, other)).count();
-return headCount > 0 && headCount < MAX_HEADS_PER_GROUP && (findStateBytes(plan) == 0 || getStateBytes(node) + findStateBytes(plan) <= MAX_STATE_BYTES_PER_NODE);
+        long headCount = plansByNode.getOrDefault(node, List.of()).stream()
+                .filter(other -> hasSimilarScans(plan, other))
+                .count();
+        return headCount > 0
+                && headCount < MAX_HEADS_PER_GROUP
+                && (findStateBytes(plan) == 0
+                        || getStateBytes(node) + findStateBytes(plan) <= MAX_STATE_BYTES_PER_NODE);
     }
 
     /**

@@ -8,7 +8,7 @@ import org.australis.dataflow.input.Provenance;
 
 /** The sessions from which a tentative lane has read the rows of its lookback. A snapshot costs nothing while they stay the same. */
 final class ProvenanceLog {
-    /** Consecutive steps that have read from the same sessions. */
+    /** Steps that have read from the same sessions. */
     static final class Entry {
         private final List<Provenance> provenances;
         private long to;
@@ -50,15 +50,20 @@ final class ProvenanceLog {
 
     void recordStep(List<Provenance> provenances, long from, long to) {
         Predicate<Entry> isObsolete = entry -> Timestamps.add(entry.to, lookback) <= from;
-        if (!entries.isEmpty() && entries.getLast().provenances.equals(provenances)) {
-            entries.getLast().to = to;
+        // Steps may alternate between sessions for as long as nothing commits.
+        Entry equalEntry = entries.reversed().stream()
+                .filter(entry -> entry.provenances.equals(provenances))
+                .findFirst()
+                .orElse(null);
+        if (equalEntry != null) {
+            equalEntry.to = to;
         } else {
             entries = Stream.concat(
                             entries.stream().filter(entry -> !entry.isVouched(from)),
                             Stream.of(new Entry(provenances, to)))
                     .toList();
         }
-        if (isObsolete.test(entries.getFirst())) {
+        if (entries.stream().anyMatch(isObsolete)) {
             entries = entries.stream().filter(isObsolete.negate()).toList();
         }
     }
