@@ -17,6 +17,7 @@ import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of docs/lane-protocol.md that keep the history of tentative output, and that end its work. */
 class LaneTreeTest {
@@ -25,6 +26,20 @@ class LaneTreeTest {
 
     @Test
     void historyReturnsAfterBothReplicasOfAStageRestartInALongOutage() {
+        Simulation simulation = restartStageInLongOutage();
+        simulation.runFor(20 * SECOND);
+
+        assertThat(listNewestAbsentInput(simulation)).containsExactly(String.valueOf(SILENT_SITE));
+        simulation.verify();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N840", withExceptions = AssertionError.class)
+    void historyIsKeptWhileBothReplicasOfAStageRestartInALongOutage() {
+        assertThat(listNewestAbsentInput(restartStageInLongOutage())).containsExactly(String.valueOf(SILENT_SITE));
+    }
+
+    private static Simulation restartStageInLongOutage() {
         QuerySpec query = QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'staged'");
         Simulation simulation = new Simulation(1, TOPOLOGY, List.of(query));
         simulation.getSource(SILENT_SITE).setSilent(true);
@@ -33,10 +48,7 @@ class LaneTreeTest {
             Scenarios.getNode(simulation, node).restart();
             simulation.runFor(2 * SECOND);
         }
-        simulation.runFor(20 * SECOND);
-
-        assertThat(listNewestAbsentInput(simulation)).containsExactly(String.valueOf(SILENT_SITE));
-        simulation.verify();
+        return simulation;
     }
 
     @Test
