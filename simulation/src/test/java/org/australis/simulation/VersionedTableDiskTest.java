@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,31 @@ class VersionedTableDiskTest {
         fixture.sendLiveRows(0, 150, ROWS_PER_SECOND, false);
 
         assertThat(countMaxDiskBytes("/spool/")).isZero();
+    }
+
+    @Test
+    void blockedStageKeepsItsSpoolQuota() {
+        // These columns fill the quota, which is at least twice a connection's credit, within 20 s.
+        String columns = IntStream.range(1, 32)
+                .mapToObj(index -> ", SIN(r.amount + " + index + " * c.amount) AS sine_" + index)
+                .collect(Collectors.joining());
+        script.createQuery(
+                "q",
+                "max_delay = '3s', placement = 'staged'",
+                "SELECT *, MAX(amount) OVER (ORDER BY ts RANGE INTERVAL '1' SECOND PRECEDING) AS max_amount FROM (SELECT r.ts, SIN(r.amount + c.amount) AS amount"
+                        + columns
+                        + " FROM readings r JOIN catalogue FOR SYSTEM_TIME AS OF r.ts AS c ON r.amount > c.amount)");
+        script.commitSegment(CATALOGUE_STREAM, 0, 1000, new Reading(0, -1));
+        script.world.runFor(SECOND);
+        script.cluster
+                .listReplicas("q", -1)
+                .forEach(node -> script.world.getProcess(node).setStepNanos(1000 * SECOND, 1000 * SECOND));
+        fixture.sendLiveRows(0, 20, ROWS_PER_SECOND, false);
+        long spoolBytes = countMaxDiskBytes("/spool/");
+
+        fixture.sendLiveRows(20, 50, ROWS_PER_SECOND, false);
+
+        assertThat(countMaxDiskBytes("/spool/")).isPositive().isLessThan(2 * spoolBytes);
     }
 
     private long countMaxDiskBytes(String pathPart) {

@@ -472,7 +472,9 @@ public final class QuerySubscription {
         if (description != null && live != null && feed != null) {
             long frontier = feed.getStableFrontier();
             statusTracker.recordBacklog(
-                    stallDetector.checkBehind(live, description.maxDelayNanos())
+                    stallDetector.checkBehind(
+                                    () -> live.isProducerBehind() || live.hasStableBacklog(),
+                                    description.maxDelayNanos())
                             ? describeOutput(description, MissingInput.Cause.BACKLOG, frontier)
                             : null);
             statusTracker.recordStallCause(stallDetector.updateStallCause(
@@ -514,8 +516,10 @@ public final class QuerySubscription {
 
     private void deliverStatusChange() {
         if (sequencer != null && query != null) {
+            long originNanos = sequencer.findDeliveredOrigin();
+            stallDetector.recordDeliveredOrigin(originNanos);
             statusTracker.recordDeliveredOrigin(
-                    Math.max(sequencer.findDeliveredOrigin(), endpoint.monotonicNanos() - query.maxDelayNanos()));
+                    Math.max(originNanos, endpoint.monotonicNanos() - query.maxDelayNanos()));
         }
         boolean changed = sequencer == null
                 ? statusTracker.updateStatus(FeedState.STABLE, List.of())

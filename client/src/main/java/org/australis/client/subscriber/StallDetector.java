@@ -2,6 +2,7 @@ package org.australis.client.subscriber;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
@@ -31,6 +32,7 @@ final class StallDetector {
     /** When a segment without a recent origin last extended the output, or new input was reported too late. */
     private long lastBacklogNanos = Long.MIN_VALUE;
 
+    private long deliveredOriginNanos = OriginTimeline.NO_ORIGIN;
     private List<MissingInput> stallCause = List.of();
 
     StallDetector(Clock clock, long pollPeriodNanos) {
@@ -61,6 +63,11 @@ final class StallDetector {
         }
     }
 
+    /** Recent output that is still held back, beyond a backlog, does not make the subscription current. */
+    void recordDeliveredOrigin(long originNanos) {
+        deliveredOriginNanos = Math.max(deliveredOriginNanos, originNanos);
+    }
+
     /** Returns why no input arrives, or an empty list if some does. {@code absenceSupplier} describes the last stage as absent. */
     List<MissingInput> updateStallCause(
             FeedReceiver receiver, long maxDelayNanos, Supplier<MissingInput> absenceSupplier) {
@@ -88,13 +95,13 @@ final class StallDetector {
         return stallCause;
     }
 
-    /** Returns whether no input of the last {@code maxDelayNanos} has extended the output, although output is due. */
-    boolean checkBehind(FeedReceiver receiver, long maxDelayNanos) {
+    /** Returns whether no input of the last {@code maxDelayNanos} has extended the delivered output, although output is due. */
+    boolean checkBehind(BooleanSupplier hasBacklog, long maxDelayNanos) {
         long overdueNanos = findOverdueNanos(maxDelayNanos);
         if (newestOriginNanos != OriginTimeline.NO_ORIGIN) {
-            return outputEndOriginNanos < overdueNanos;
+            return Math.min(outputEndOriginNanos, Math.max(startNanos, deliveredOriginNanos)) < overdueNanos;
         }
-        if (lastBacklogNanos < overdueNanos && !receiver.isProducerBehind() && !receiver.hasStableBacklog()) {
+        if (lastBacklogNanos < overdueNanos && !hasBacklog.getAsBoolean()) {
             lastIdleNanos = clock.monotonicNanos();
         }
         return lastIdleNanos < overdueNanos;

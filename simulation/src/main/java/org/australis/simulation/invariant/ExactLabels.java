@@ -99,7 +99,10 @@ final class ExactLabels implements Invariant {
         }
         // The head knows only the name and the start of a site that is being added.
         for (MissingInput entry : version.absentInput()) {
-            entry.sites()
+            entry.sites().stream()
+                    .filter(site ->
+                            history.sources().get(Integer.parseInt(site)).getFirstTick()
+                                    > history.samples().firstKey())
                     .forEach(site -> spansBySite.replace(
                             new TableSite(entry.table(), site),
                             List.of(),
