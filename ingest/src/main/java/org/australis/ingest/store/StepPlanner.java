@@ -1,7 +1,6 @@
 package org.australis.ingest.store;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.LogEntry;
@@ -19,39 +18,36 @@ public final class StepPlanner {
         if (estimateRowCount(segments, from, limit) <= maxRowCount) {
             return limit;
         }
-        List<LogEntry.Segment> nearSegments = selectNearSegments(segments, from, maxRowCount);
+
         long start = Timestamps.END;
         long high = Timestamps.BEGINNING;
-        for (LogEntry.Segment segment : nearSegments) {
+        for (LogEntry.Segment segment : segments) {
             start = Math.min(start, Math.max(from, segment.firstRowTime()));
             high = Math.max(high, Math.min(limit, segment.rowsEnd()));
         }
-        long bound = start + 1;
-        while (bound < high) {
-            long middle = bound + ((high - bound + 1) >>> 1);
-            if (estimateRowCount(nearSegments, from, middle) <= maxRowCount) {
-                bound = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return moveToEdge(nearSegments, start, findMostAlignedTime(start, bound), bound);
+        long bound = findBound(segments, start, high, maxRowCount);
+        return moveToEdge(segments, start, findMostAlignedTime(start, bound), bound);
     }
 
-    /** Returns the segments that begin before the time by which {@code rowCount} rows have certainly passed. */
-    private static List<LogEntry.Segment> selectNearSegments(List<LogEntry.Segment> segments, long from, int rowCount) {
-        List<LogEntry.Segment> sorted = new ArrayList<>(segments);
-        sorted.sort(Comparator.comparingLong(LogEntry.Segment::rowsEnd));
-        long passedCount = 0;
-        for (LogEntry.Segment segment : sorted) {
-            passedCount += segment.firstRowTime() >= from ? segment.rowCount() : 0;
-            if (passedCount > rowCount) {
-                return segments.stream()
-                        .filter(other -> other.firstRowTime() < segment.rowsEnd())
-                        .toList();
+    /** Bisects {@code (start, end]} for the last time with at most {@code maxRowCount} earlier rows. Each round drops the segments that it has decided. */
+    private static long findBound(List<LogEntry.Segment> segments, long start, long end, int maxRowCount) {
+        List<LogEntry.Segment> undecided = new ArrayList<>(segments);
+        double passedCount = 0;
+        long low = start + 1;
+        long high = end;
+        while (low < high) {
+            long middle = low + ((high - low + 1) >>> 1);
+            double rowCount = passedCount + estimateRowCount(undecided, start, middle);
+            if (rowCount <= maxRowCount) {
+                low = middle;
+                undecided.removeIf(segment -> segment.rowsEnd() <= middle);
+                passedCount = rowCount - estimateRowCount(undecided, start, middle);
+            } else {
+                high = middle - 1;
+                undecided.removeIf(segment -> segment.firstRowTime() >= middle);
             }
         }
-        return segments;
+        return low;
     }
 
     /** Assumes that the rows of each segment are evenly spaced. */
