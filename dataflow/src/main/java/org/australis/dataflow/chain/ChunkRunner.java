@@ -28,7 +28,7 @@ final class ChunkRunner {
     private final StepCostEstimator cost = new StepCostEstimator();
     private @Nullable Pipeline runningPipeline;
 
-    /** If {@code continuesScanSteps}, each step is the second half of one that this replica has measured as the head. */
+    /** If {@code continuesScanSteps}, this replica has already counted the rows and the span of each step as the head. */
     ChunkRunner(ChainContext context, FragmentProgram program, boolean continuesScanSteps) {
         this.continuesScanSteps = continuesScanSteps;
         this.context = context;
@@ -40,12 +40,15 @@ final class ChunkRunner {
         int rowCount =
                 input.stream().mapToInt(rows -> rows.segment().getRowCount()).sum();
         StepResources resources = context.resources();
-        if (!continuesScanSteps) {
-            resources
-                    .meter()
-                    .recordStep(new WorkMeter.Step(
-                            program.name(), false, WorkMeter.Purpose.TENTATIVE, pipeline.getCursor(), limit, rowCount));
-        }
+        resources
+                .meter()
+                .recordStep(new WorkMeter.Step(
+                        program.name(),
+                        false,
+                        WorkMeter.Purpose.TENTATIVE,
+                        continuesScanSteps ? limit : pipeline.getCursor(),
+                        limit,
+                        continuesScanSteps ? 0 : rowCount));
         runningPipeline = pipeline.getPipeline();
         return startComputation(() -> computeChunk(pipeline, input, limit, label, false), cost.estimateNanos(rowCount))
                 .thenCompose(chunk -> chunk.isPresent()

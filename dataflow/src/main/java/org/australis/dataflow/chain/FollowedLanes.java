@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.OriginTimeline;
@@ -154,6 +155,9 @@ final class FollowedLanes {
         List<LaneEvent.Rows> input = new ArrayList<>();
         List<LaneEvent.Rows> output = new ArrayList<>();
         step.rows().forEach(rows -> (rows.consumer().equals(context.fragment()) ? input : output).add(rows));
+        if (isConfirmable && lane.pipeline.getCursor() < step.to()) {
+            replica.addPendingInput(new Span(lane.pipeline.getCursor(), step.to()), lane.label, input);
+        }
         return continueStep(lane, step.withRows(output), input, isConfirmable);
     }
 
@@ -217,6 +221,7 @@ final class FollowedLanes {
                             .addressRows(
                                     new QueryPlan.StageInput(
                                             false, context.fragment().stage()),
+                                    context.fragment().partition(),
                                     output));
         } else if (!step.isWarmUp()) {
             result.addBucket(tree.route(), output, step.originNanos());

@@ -127,6 +127,7 @@ final class LaneCodec {
                 writer.writeList(step.rows(), (_, rows) -> {
                     rows.consumer().write(writer);
                     writer.writeVarLong(rows.port());
+                    writer.writeVarLong(rows.producerPartition());
                     rows.segment().write(writer);
                 });
             }
@@ -169,7 +170,7 @@ final class LaneCodec {
                 originNanos == OriginTimeline.NO_ORIGIN ? originNanos : session.toLocalNanos(originNanos),
                 label.isStable() ? null : label,
                 reader.readVarLong(),
-                reader.readList(
-                        _ -> new LaneEvent.Rows(PlanFragment.read(reader), reader.readVarInt(), Segment.read(reader))));
+                reader.readList(_ -> new LaneEvent.Rows(
+                        PlanFragment.read(reader), reader.readVarInt(), reader.readVarInt(), Segment.read(reader))));
     }
 }

@@ -44,7 +44,7 @@ public sealed interface LaneEvent {
     record Discard(int lane) implements LaneEvent {}
 
     /** Input of a step for a port of {@code consumer}. The output of a scan passes through the stages before that. */
-    record Rows(PlanFragment consumer, int port, Segment segment) {}
+    record Rows(PlanFragment consumer, int port, int producerPartition, Segment segment) {}
 
     /** Returns about how much memory the event takes. */
     default long estimateBytes() {

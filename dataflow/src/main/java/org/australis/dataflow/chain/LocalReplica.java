@@ -1,5 +1,8 @@
 package org.australis.dataflow.chain;
 
+import java.util.List;
+import org.australis.core.time.Span;
+import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.step.EncodedBucket;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,9 @@ public interface LocalReplica {
     /** Starts lanes that append their events to {@code log}. Returns null if the root is not available now. */
     @Nullable
     TreeDriver tryStartTree(boolean hasStableRoot, EventLog log);
+
+    /** Keeps the complete input of {@code span}, which need not be fetched if the producers confirm it. */
+    void addPendingInput(Span span, Label label, List<LaneEvent.Rows> input);
 
     /** Keeps {@code bucket}, which the stable lane need not compute if {@code pending} is confirmed. */
     void addPendingOutput(EncodedBucket bucket, PendingOutput pending, long scanErrorCount, long stageErrorCount);

@@ -38,13 +38,15 @@ public record PlanGraph(QueryPlan plan) {
     }
 
     /** Returns the non-empty segments of {@code bucket}, which is output of {@code producer}, with their consumers. */
-    public List<LaneEvent.Rows> addressRows(QueryPlan.StageInput producer, EncodedBucket bucket) {
+    public List<LaneEvent.Rows> addressRows(
+            QueryPlan.StageInput producer, int producerPartition, EncodedBucket bucket) {
         int stage = findConsumer(producer);
         return IntStream.range(0, bucket.segments().size())
                 .filter(partition -> bucket.segments().get(partition).getRowCount() > 0)
                 .mapToObj(partition -> new LaneEvent.Rows(
                         new PlanFragment(stage, partition),
                         findPort(stage, producer),
+                        producerPartition,
                         bucket.segments().get(partition).withMissing(List.of())))
                 .toList();
     }

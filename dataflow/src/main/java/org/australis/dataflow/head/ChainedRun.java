@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.ChainHost;
 import org.australis.dataflow.chain.ChainMember;
 import org.australis.dataflow.chain.EventLog;
+import org.australis.dataflow.chain.LaneEvent;
 import org.australis.dataflow.chain.LocalReplica;
 import org.australis.dataflow.chain.PendingOutput;
 import org.australis.dataflow.chain.PlanFragment;
@@ -291,6 +293,15 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         trees.removeIf(ScanLanes::hasEnded);
         trees.add(new ScanLanes(this, root, outputFrom, hasStableRoot, log));
         return trees.getLast();
+    }
+
+    @Override
+    public void addPendingInput(Span span, Label label, List<LaneEvent.Rows> input) {
+        for (LaneEvent.Rows rows : input) {
+            producers.addTentativeSegment(
+                    rows.port(), rows.producerPartition(), rows.segment().withMissing(label.missing()));
+        }
+        producers.fillTentativeGaps(span, label);
     }
 
     @Override

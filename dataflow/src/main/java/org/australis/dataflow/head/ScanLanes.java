@@ -186,6 +186,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
             rows.addAll(graph.addressRows(
                     new QueryPlan.StageInput(
                             true, state.getProgram().getScans().get(port).index()),
+                    0,
                     buckets.get(port)));
         }
         Bucket span = buckets.getFirst().bucket();
@@ -210,11 +211,17 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private void confirmOutput() {
         ConfirmableOutput confirmable = driver.getConfirmer().getConfirmable();
         ConfirmableOutput.Entry entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
+        List<LaneEvent.Confirm> events = new ArrayList<>();
         while (!isClosed && entry != null && entry.to() <= union.getStableFrontier() && entry.isVouched()) {
-            log.appendEvent(new LaneEvent.Confirm(entry.laneNumber(), entry.from(), entry.to()));
+            boolean continuesLast = !events.isEmpty()
+                    && events.getLast().lane() == entry.laneNumber()
+                    && events.getLast().to() == entry.from();
+            long from = continuesLast ? events.removeLast().from() : entry.from();
+            events.add(new LaneEvent.Confirm(entry.laneNumber(), from, entry.to()));
             confirmable.removeFirst();
             entry = confirmable.findFirstFrom(Timestamps.BEGINNING);
         }
+        events.forEach(log::appendEvent);
     }
 
     private AnnouncedLane getAnnouncedLane(Lane lane) {

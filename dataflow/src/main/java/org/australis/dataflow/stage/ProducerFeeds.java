@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -11,6 +12,7 @@ import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
@@ -126,6 +128,24 @@ public final class ProducerFeeds {
             }
         }
         return segmentsByPort;
+    }
+
+    /** Stores a tentative {@code segment} of a producing stage. It becomes stable if that stage confirms its digest. */
+    public void addTentativeSegment(int port, int partition, Segment segment) {
+        for (Producer producer : producers) {
+            if (producer.port() == port && producer.partition() == partition) {
+                producer.feed().accept(segment);
+            }
+        }
+    }
+
+    /** Like {@link #addTentativeSegment}, without rows, for each part of {@code span} that has no segment. */
+    public void fillTentativeGaps(Span span, Label label) {
+        for (Producer producer : producers) {
+            for (Span gap : producer.feed().findGaps(span.from(), span.to())) {
+                producer.feed().accept(Segment.create(gap.from(), gap.to(), Batch.EMPTY, label));
+            }
+        }
     }
 
     /** Discards the input before {@code cursor}, which may be beyond the stable frontier. */
