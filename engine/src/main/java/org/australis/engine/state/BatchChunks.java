@@ -51,7 +51,12 @@ public final class BatchChunks {
         return Batch.concatenate(new AbstractList<Batch>() {
             @Override
             public Batch get(int index) {
-                return DividedBatchCodec.readBatch(parts.get(index).duplicate());
+                Batch part = DividedBatchCodec.readBatch(parts.get(index).duplicate());
+                if (part.rowCount() > MAX_CHUNK_ROW_COUNT) {
+                    throw reader.createError(
+                            "a chunk has " + part.rowCount() + " rows, above the limit of " + MAX_CHUNK_ROW_COUNT);
+                }
+                return part;
             }
 
             @Override
