@@ -49,3 +49,9 @@ A joined message has an id of its own, since a late receipt of its first part wo
 
 A member whose write queue is three quarters full stores no input (`CongestedDiskTest`). A primary defers segments, and a backup ends its round, whose successor begins with a sync.
 Before, it wrote until the queue was full, and its event loop then blocked. The price is that tentative input from that member ends a quarter earlier.
+
+## A quiet site's history
+
+A program sent two hours of one site, in segments of 50 ms, beside its live rows; one run on 4 shared cores. Live rows took at most 2.0 s, against 18 s, and all queries were stable within 26 s.
+With one hour and a profiler they took up to 3.3 s. Such segments count as live for their first second, so joining probably helps little there, and they share a connection with the live rows.
+A third of the loop was in `findStepEnd`, whose bisection now drops decided segments; that was not timed again. In simulation, the 1,200 segments of a source that was cut off take under 100 entries (`JoinedBacklogTest`).
