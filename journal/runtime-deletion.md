@@ -43,7 +43,7 @@ Rows never wait. The price is that a quiet query's frontier is that much older. 
 
 ## What was not reached
 
-The goal was 14,000 lines in the two dataflow modules, from 26,800. They had 25,000 after the deletion, because the lanes across stages (2,400), replay jobs (2,500) and
+The goal was 14,000 lines in the two dataflow modules, from 26,800. They had 25,000 just after the deletion, and 26,700 at the end, because the lanes across stages (2,400), replay jobs (2,500) and
 the growth of the heads were added at the same time. The input protocol alone has 5,700 lines, and replicas with their logs, checkpoints and repair 6,600.
 
 `head.StreamSets` and `input.wire.BitSets` still overlap. Merging them was tried and reverted: the first may return an argument, and three callers of the second modify its results.
