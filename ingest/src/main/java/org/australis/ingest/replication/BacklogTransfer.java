@@ -27,8 +27,6 @@ final class BacklogTransfer implements PeerSession.Handler {
     private static final int BLOCKS_PER_CREDIT = 16;
     private static final int HEAP_TO_WINDOW_RATIO = 16;
 
-    private static final int MAX_READ_COUNT = 4;
-
     /** After a block that compression has not shortened, it is tried again after this many. */
     private static final int UNCOMPRESSED_BLOCK_COUNT = 64;
 
@@ -153,7 +151,7 @@ final class BacklogTransfer implements PeerSession.Handler {
     }
 
     private boolean tryReadBlock() {
-        if (nextIndex == endIndex || unacknowledgedBytes >= windowBytes || unsentBlockCount >= MAX_READ_COUNT) {
+        if (nextIndex == endIndex || unacknowledgedBytes >= windowBytes || unsentBlockCount >= BLOCKS_PER_CREDIT) {
             return false;
         }
         int blockBytes = replica.endpoint.capacities().creditBytes() / BLOCKS_PER_CREDIT;
