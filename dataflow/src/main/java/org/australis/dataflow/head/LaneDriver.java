@@ -276,6 +276,13 @@ final class LaneDriver implements StepExecutor.Listener {
         }
         LaneState state = states.getState(lane);
         boolean mustYield = policy.mustYield(lane, union.getStableFrontier());
+        if (mustYield
+                && lane.getState() == Lane.State.RUNNABLE
+                && !state.isStepStarted()
+                && clock.monotonicNanos() - lane.getLastStepNanos() > LaneSet.HORIZON / 3) {
+            // A waiting step keeps its rows in the heap once the buffer has evicted them.
+            state.endStep();
+        }
         if (lane.getState() == Lane.State.FETCHING || (lane.getState() == Lane.State.BLOCKED && !mustYield)) {
             StepPlan plan = isStandby() && isStable(lane) ? null : lanes.planStep(lane);
             LaneStep fetchingStep = state.getStep();

@@ -99,9 +99,12 @@ final class LaneStep {
         return !equals(state.getStep());
     }
 
+    /** Also drops the rows, since an overloaded node can keep an abandoned step in its queues for long. */
     void cancelRead() {
-        if (read != null && !read.isDone()) {
-            read.cancel(false);
+        CompletableFuture<StepInput> cancelledRead = read;
+        read = null;
+        if (cancelledRead != null && !cancelledRead.isDone()) {
+            cancelledRead.cancel(false);
         }
     }
 
