@@ -77,6 +77,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [node-operations](node-operations.md) | Draining, removing and restarting nodes |
 | [one-pass-revision](one-pass-revision.md) | A revision follows its changes in one pass |
 | [one-redo-per-fragment](one-redo-per-fragment.md) | One replica redoes, and its peers copy |
+| [replay-jobs](replay-jobs.md) | Jobs on other nodes compute a backlog, once for both chains |
 | [one-shot-select](one-shot-select.md) | One-shot SELECT |
 | [operator-scaling](operator-scaling.md) | Cost of the operators at ten times the rows |
 | [operator-tuning](operator-tuning.md) | Tuning the operators |

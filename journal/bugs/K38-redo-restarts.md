@@ -25,3 +25,8 @@ input, and repeats the 2.2 s since its last copy. Stable output so pauses for ab
 | Every replica redoes | Passes | Not kept. It doubles the work of every correction ([K32](K32-slow-correction.md)). |
 
 Test, expected to fail: `OverloadLatenessTest.correctionContinuesWhereItsReplicaFailed`.
+
+## With replay jobs
+
+A standby now takes over after 1 s of silence, and copies a small state every second ([replay jobs](../replay-jobs.md)). The test still fails. In its trace, a job over 5 s of input
+takes 6 to 9 s on the busy cores, which is the likely cause.

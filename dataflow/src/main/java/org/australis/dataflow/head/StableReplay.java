@@ -186,9 +186,17 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
                 && from < union.getStableFrontier()
                 && getState().getOutputFrontier() != failedFrontier
                 && getNowNanos() >= retryNanos
-                && hasBacklog(from, Math.max(minBacklogDuration, scanLookback))
+                && hasBacklog(from, findMinInitialBacklog())
                 && !isBlocked(from)
                 && !union.findCoverage(probeTime, probeTime + 1).unbuffered().isEmpty();
+    }
+
+    /**
+     * Returns the shortest backlog for which the lane turns to jobs. They repeat the open windows of its scans. If they run only stateless
+     * scans, they save it no more than fetches, and pass each row on a second time.
+     */
+    private long findMinInitialBacklog() {
+        return includesStage || scanLookback > 0 ? Math.max(minBacklogDuration, scanLookback) : 3 * LaneSet.HORIZON;
     }
 
     /** Returns whether the input at {@code from} is unreachable, or neither committed nor about to commit. */

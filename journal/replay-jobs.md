@@ -1,0 +1,57 @@
+# Replay jobs, and one replay for both chains
+
+## Problem
+
+With the first heads, a real 30 s storm was not corrected within 45 s ([N833](bugs/N833-heads-do-not-recover-from-a-storm.md)). Both chains replayed. Each query did so by itself, through the
+buffer of the live input, on the nodes whose heaps were fullest, and queries that drifted apart each fetched the node's whole selection again.
+[replay.md](../docs/replay.md) has the result.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One shared cursor per node, and each stable lane runs its own operators | No warm-up and no new protocol. But all allocation stays on the six nodes whose collections already delay live rows. Not built. |
+| Scans where the log is | Saves the transfer of rows. But a scan that drops the groups which fail `HAVING` must read all regions, and members are the nodes that commit. Not built. |
+| Jobs over time slices, on the less loaded nodes | Chosen. |
+| One job for the heads of all nodes | One pass over the log instead of one per owner. It needs the owners in lockstep. Not built; see the roofline below. |
+
+A job returns the stage's checkpoint with its last slice. Without it, each checkpoint of the replica would need a warm-up on the head.
+A task that fails is not retried elsewhere: the lane reads that span itself. So errors, quotas and trimmed input keep one implementation.
+
+## Real storms
+
+36 nodes, 256 MiB, C1, on 22 cores of a machine that also ran tests, with a profiler. One run each. The live path and the commit changed between the runs too, so no row shows one change by itself.
+
+| Storm | Correction | Finding | Change |
+|---|---|---|---|
+| 30 s | 54 s, after the load had ended | A job over 10 s of selective input took 20 s. A member ran one step per background turn, 37 in a row. | Up to 16 steps per turn; a job's steps need no background turn |
+| 30 s | 49 s, likewise | Jobs covered about 1,800 s of input for a backlog of 35 s. Reading the log took 1.6 cores, and the operators 0.8. A lane that was held back closed its reader, and slow lanes lost their results. | All heads of a node open their readers together, and jobs run ahead of the lanes |
+| 30 s | 24 s; one node exited on a bug in the scheduler | Jobs started during the split, for input that was committed but unreachable. Standbys copied 4 to 9 MB of state per second. | No job for unreachable input; copies paced by size |
+| 60 s | About 42 s | Up to 8 jobs each had the full window at the owner of `beam_health`: 100 and 121 full collections | The jobs share one window |
+| 60 s | 31 s | The cores were saturated for 20 s | |
+
+## Wrong guesses
+
+- **That a worker without a finished step for 9 s has failed.** In the overload simulation one job was repeated 6 to 9 times, and the correction never ended. A job now moves only if another has been 4 times faster.
+- **That jobs are never worse than the lane's own read.** Without idle cores, their warm-ups and the second transfer cost time: overload seed 6 at 70% recovered in 49 s with jobs, 43 s without, and 92 s with one job at a time.
+  Jobs that run only stateless scans now need a backlog of 45 s.
+- **That blocked replicas need no reports.** Both then started up to 8 jobs before they had agreed: 94 s of jobs for 60 s of backlog in `ReplayJobTest`.
+- **That a lane with an open reader can always wait.** At confirmable output inside a job it had no slice to read, and a checkpoint waited for its warm-up, which blocked the confirmation. Its standby waited
+  for the copy for ever. `LaneDriverTest` and `ReplayRoleTest` pin both.
+
+## Distance to the goal
+
+The goals are 8 s after a 60 s storm and 30 s after a 10-minute one, or about 0.5 core-seconds per second of backlog. In the last run above, 22 s of the profile covered about 76 s of backlog:
+
+| Work | Cores | Core-seconds per second of backlog |
+|---|---|---|
+| Jobs and the stable lanes' stages | 1.9 | 0.55 |
+| Members reading, selecting and encoding the log, once per owner | 1.3 | 0.37 |
+| Event loops, including all live work | 7.7 | |
+| Garbage collection, including that of live work | 3.4 to 4.7 | |
+
+So the operators alone fill the budget with C1, and the log, the transfer and the collections take several times as much. A 10-minute storm was not run. The next steps by expected gain:
+
+1. One job for all owners, which reads and transfers each row once.
+2. The stage of `beam_health` runs on its owner, beside a tentative copy of its state. A job that starts from a checkpoint would move that work and its collections away.
+3. A worker compiles every query at its first job. The first job of 45 tasks took 5 to 8 s on saturated cores.
