@@ -253,3 +253,26 @@ file of unsent rows, or in a hole or abandoned span of `status`.
 
 Not tested: Kafka, UDP, TLS sockets, `--no-spool`, a read-only or deleted spool, and power loss. The checker first reported rows at the end of a
 hole, since it truncated the hole's last nanosecond.
+
+## The runtime on heads
+
+A model that wrote none of the runtime recorded requests and events on real processes, and compared them with rows that Python code computed from the input.
+Each cluster had 3 regions of 2 nodes, and up to four clusters shared five busy cores, so **these runs check answers, not time bounds**. The queries used all three
+placements, `parallelism` 1 to 3, up to 8 stages, and up to ten aggregates of two shapes that differ only in constants. Statements ran during the faults.
+
+| Commit | Seed | Faults | Queries | Stable rows compared |
+|---|---|---|---|---|
+| 652e3bf9 | 77101 | Three splits of about 45 s. In each correction, a node with heads and a running job was killed or paused. | 23 | 1,759,365 |
+| 652e3bf9 | 77103 | An upgrade from 8c515bd9 during a split, then three splits. No query became outdated. | 30 | 217,428 |
+| 652e3bf9 | 77201 | 14 erasures, kills, pauses and splits during 444 random statements | 30 | 5,668 |
+| 292db62f | 77105 | 8 partly overlapping faults, with flapping splits, killed regions and a kill of all nodes | 28 | 475,851 |
+| 292db62f | 77107 | A split, with five busy loops around its healing; no statements | 12 | 1,206,303 |
+
+No stable row was wrong, lost, repeated or retracted. No checked tentative row was invented, and no checked tentative span lacked input that it did not name.
+
+1. After a restart of all nodes, two queries of several stages reported `stable` for 1 to 2 s while they were 40 s behind. Their owner fixed this for output that
+   the subscriber has received but still holds.
+2. A correction is very slow while other processes saturate the cores. In one run of seed 77107 each, 8c515bd9 took 47 s, and 292db62f had not finished after 106 s.
+   Spans without rows took up to 30 s each. The low priority of job threads is the suspected cause.
+
+Not tested: power loss, restores, TLS, more than 6 nodes, and the loss of a job's node that has no head.
