@@ -28,7 +28,8 @@ A task that fails is not retried elsewhere: the lane reads that span itself. So 
 | 30 s | 49 s, likewise | Jobs covered about 1,800 s of input for a backlog of 35 s. Reading the log took 1.6 cores, and the operators 0.8. A lane that was held back closed its reader, and slow lanes lost their results. | All heads of a node open their readers together, and jobs run ahead of the lanes |
 | 30 s | 24 s; one node exited on a bug in the scheduler | Jobs started during the split, for input that was committed but unreachable. Standbys copied 4 to 9 MB of state per second. | No job for unreachable input; copies paced by size |
 | 60 s | About 42 s | Up to 8 jobs each had the full window at the owner of `beam_health`: 100 and 121 full collections | The jobs share one window |
-| 60 s | 31 s | The cores were saturated for 20 s | |
+| 60 s | 31 s | The cores were saturated for 20 s. 46 rows were late. | Jobs also compute the last seconds before confirmable output |
+| 60 s | 30 s | Likewise; the backlog took about 18 s to commit. 316 rows were late, all due within 3 s of healing. | |
 
 ## Wrong guesses
 
@@ -41,7 +42,7 @@ A task that fails is not retried elsewhere: the lane reads that span itself. So 
 
 ## Distance to the goal
 
-The goals are 8 s after a 60 s storm and 30 s after a 10-minute one, or about 0.5 core-seconds per second of backlog. In the last run above, 22 s of the profile covered about 76 s of backlog:
+The goals are 8 s after a 60 s storm and 30 s after a 10-minute one, or about 0.5 core-seconds per second of backlog. In the run of 31 s, 22 s of the profile covered about 76 s of backlog:
 
 | Work | Cores | Core-seconds per second of backlog |
 |---|---|---|
