@@ -35,6 +35,11 @@ Each row adds to the one before. Other work changed the heads meanwhile, so the 
 - **Waiting for a confirmation kept a chain correcting for ever.** A stable lane waited up to 700 ms for each `Confirm`, so it was not current, so it recorded further output for confirmation. 4 of about 300 soak seeds.
 - **Routes arrive through each partition at another time.** After a stall the last stage requested trees that omitted reachable partitions. A request with omissions now has to persist, and output that omits a returned fragment is dropped.
 - **A spool quota of 1 KiB allowed 1 KiB per round trip,** and 3 of 140 seeds missed the correction bound. The quota now covers the connection's credit.
+- **A window in bytes hid a slow stage from its head.** The queues held 10 to 40 s of steps, and the head applied none of its overload rules. A consumer with 12 queued events now pauses its producers.
+  Together with a restored check for a diverging correction, overload seed 9 went from no recovery to 30 to 45 s.
+- **Confirmed output crossed the WAN twice,** as a step and as a fetch. A stage now keeps the step's rows in its stable input, where the producer's digest confirms them. In two disk stalls the traffic fell from 1.31 and 1.32 times the healthy value to under 1.3.
+- **Tried against the remaining overload failures, and not kept:** refusing a tree that the stable lane has overtaken (no gain on eight seeds), and refusing one whose root is late
+  (seed 7 recovered in 47 s instead of 53, but seed 9 in 62 s instead of 35). Not tried: taking a tree's events from one replica only, which would halve the traffic of a requested tree.
 - **Merging steps at a follower** was considered and not built. After healing the labels change every 50 to 100 ms, so few steps could be merged.
 
 ## On real processes
