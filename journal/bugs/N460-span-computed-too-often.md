@@ -7,4 +7,4 @@ Status: open
 - **Cause.** In the traced seeds, a late stage of a chain revised a span twice, or a scan recomputed it three times. [K10](K10-mixed-lineages.md) allows a
   repeated revision in an overload if the newest rows would otherwise be withheld, which is the likely reason for the former.
 - **Fix.** Not attempted. Since the [absent spans are exact](K12-vanishing-tentative-rows.md#exact-spans), the seeds 1, 7 and 51 are within the budget.
-- **Test.** `OverloadSimulationTest.queryOnOneCoreComputesASpanAtMostThreeTimes` is expected to fail.
+- **Test.** `OverloadSimulationTest.clusterFailsOnlyTheChecksOfKnownIssues` expects this failure.

@@ -10,4 +10,4 @@ Status: open
   - `RunningScan.isSilent` subtracts `getNetworkLagNanos`. Seed 4 then no longer names reachable sites, but seeds 4 and 9 still name a fragment.
   - `StallDetector` gives a replica that has reported being busy a silence timeout of half of `max_delay`. Alone, it passes neither seed.
     With both, seed 9 passes, and seed 4 has 2 violations instead of 8.
-- **Tests.** Three tests of `OverloadSimulationTest` are expected to fail.
+- **Test.** `OverloadSimulationTest.clusterFailsOnlyTheChecksOfKnownIssues` expects this failure.

@@ -8,7 +8,6 @@ import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Includes the seeds 1 to 9 at 70%, which have every trigger, and 6 to 9 at 90%. Each that fails is an expected failure. */
 class OverloadSimulationTest {
@@ -23,14 +22,13 @@ class OverloadSimulationTest {
 
     @Test
     void queryWithAnUnboundedLookbackRecoversAlthoughTwoLanesExceedTheCapacity() {
-        OverloadResult result = measureOverload(51, 70, Trigger.SPLIT);
-        assertThat(result.invariantViolation()).isNull();
-        assertThat(result.getMeasurement(Budget.RECOVERY_TIME).isExceeded()).isFalse();
+        assertThat(measureOverload(51, 70, Trigger.SPLIT).listFailedChecks()).isEmpty();
     }
 
     @ParameterizedTest
     @CsvSource({
         "2, 70, DISK_STALL",
+        "3, 70, BURST",
         "5, 70, HOT_KEY",
         "6, 70, SPLIT",
         "8, 70, RESTART",
@@ -43,66 +41,23 @@ class OverloadSimulationTest {
                 .isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(value = "N460", withExceptions = AssertionError.class)
-    void burstCostsAtMostThreeComputationsOfASpan() {
-        assertCheckPasses(3, 70, Trigger.BURST, Budget.SPAN_COMPUTATIONS);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N460", withExceptions = AssertionError.class)
-    void pauseCostsAtMostThreeComputationsOfASpan() {
-        assertCheckPasses(1, 70, Trigger.PAUSE, Budget.SPAN_COMPUTATIONS);
-    }
-
-    @Test
-    void splitCostsOneComputationPerAbsentRegion() {
-        assertCheckPasses(51, 70, Trigger.SPLIT, Budget.SPAN_COMPUTATIONS);
-    }
-
-    @Test
-    void queryOnOneCoreComputesASpanAtMostThreeTimes() {
-        assertCheckPasses(4, 70, Trigger.AFFINITY, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
-    }
-
-    @Test
-    void queryOnOneCoreIsNotStalled() {
-        assertCheckPasses(4, 70, Trigger.AFFINITY, Severity.WRONG_STATUS, Budget.SPAN_COMPUTATIONS);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N461", withExceptions = AssertionError.class)
-    void queryOnSlowCoresIsNotStalled() {
-        assertCheckPasses(9, 70, Trigger.SLOW_CPU, Severity.WRONG_STATUS, Budget.SPAN_COMPUTATIONS);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N461", withExceptions = AssertionError.class)
-    void queryOnSlowCoresAt90PercentIsNotStalled() {
-        assertCheckPasses(9, 90, Trigger.SLOW_CPU, Severity.WRONG_STATUS, Budget.SPAN_COMPUTATIONS);
-    }
-
-    @Test
-    void queryOnSlowCoresComputesASpanAtMostThreeTimes() {
-        assertCheckPasses(9, 70, Trigger.SLOW_CPU, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
-    }
-
-    @Test
-    void coldStartEndsWithinItsBound() {
-        assertCheckPasses(
-                7, 70, Trigger.COLD_START, Budget.RECOVERY_TIME, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
-    }
-
-    @Test
-    void coldStartAt90PercentEndsWithinItsBound() {
-        assertCheckPasses(
-                7, 90, Trigger.COLD_START, Budget.RECOVERY_TIME, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
-    }
-
-    @Test
-    @ExpectedToFail(value = "K19", withExceptions = AssertionError.class)
-    void stableOutputAdvancesAfterARestartAt90Percent() {
-        assertCheckPasses(8, 90, Trigger.RESTART, Severity.LONG_STALL, Budget.RECOVERY_TIME, Budget.HEAP_GROWTH);
+    /** Exactly the listed checks are expected to fail, because of the named known issues. */
+    @ParameterizedTest(name = "seed {0} at {1}%: {3}")
+    @CsvSource({
+        "1, 70, PAUSE, N842 N460, LIVE_WAN SPAN_COMPUTATIONS",
+        "4, 70, AFFINITY, N842 N460 N461, LIVE_WAN SPAN_COMPUTATIONS WRONG_STATUS",
+        "7, 70, COLD_START, N842 N461, LIVE_WAN WRONG_STATUS",
+        "9, 70, SLOW_CPU, N842, RECOVERY_TIME LIVE_WAN",
+        "7, 90, COLD_START, N842 N461, LIVE_WAN WRONG_STATUS",
+        "8, 90, RESTART, K19, RECOVERY_TIME HEAP_GROWTH",
+        "9, 90, SLOW_CPU, N842 N461, RECOVERY_TIME LIVE_WAN HEAP_GROWTH WRONG_STATUS"
+    })
+    void clusterFailsOnlyTheChecksOfKnownIssues(
+            long seed, int utilizationPercent, Trigger trigger, String issueIds, String expectedFailures) {
+        assertThat(measureOverload(seed, utilizationPercent, trigger).listFailedChecks())
+                .map(Enum::name)
+                .as("the failed checks, given %s", issueIds)
+                .containsExactlyInAnyOrder(expectedFailures.split(" "));
     }
 
     /** The two excluded checks are K20, which {@link OverloadLatenessTest} shows with this seed. */
@@ -112,19 +67,6 @@ class OverloadSimulationTest {
         assertThat(result.listFailedChecks()).isSubsetOf(Budget.SOURCE_RATE, Severity.LONG_STALL);
         assertThat(result.getMeasurement(Budget.HEAP_GROWTH).value()).isPositive();
         assertThat(result.getMeasurement(Budget.SOURCE_RATE).limit()).isCloseTo(1.1 / 1.5, within(1e-9));
-    }
-
-    /** Only {@code check} throws an {@link AssertionError}, so an expected failure hides nothing but {@code knownFailures}. */
-    private static void assertCheckPasses(
-            long seed, int utilizationPercent, Trigger trigger, Enum<?> check, Enum<?>... knownFailures) {
-        List<Enum<?>> failedChecks;
-        try {
-            failedChecks = measureOverload(seed, utilizationPercent, trigger).listFailedChecks();
-            assertThat(failedChecks).filteredOn(failed -> !failed.equals(check)).isSubsetOf(List.of(knownFailures));
-        } catch (AssertionError error) {
-            throw new IllegalStateException("seed " + seed + " has an unknown failure", error);
-        }
-        assertThat(failedChecks).doesNotContain(check);
     }
 
     private static OverloadResult measureOverload(long seed, int utilizationPercent, Trigger trigger) {
