@@ -37,7 +37,10 @@ So only the orders of magnitude are results.
 | With cheaper lanes across stages | 0 | 44 | 135 |
 
 `HealingWorkTest` counts the event time that trailing lanes compute again when eight regions return within 0.4 s. With a delay of a quarter of the deadline it was 5.1 to 7.8 s, and with half 6.0 to 6.4 s,
-because a second lane fetched the spans that had expired between two polls. Those are now backlog too.
+because a second lane fetched the spans that had expired between two polls. Those are now backlog too, which gives 3.0 to 5.3 s. Without the rule it is 12.5 to 17.4 s.
+
+A 40 s `region-split` with an old generation of 144 MB had no late row during the split. After it, 12,194 rows of `beam_health` were up to 0.9 s late, from the two nodes with 12 of its heads,
+which spent 45 to 65% of the correction in collections. [N880](bugs/N880-two-query-regions-exhaust-the-heap.md) has the runs with `--query-regions`.
 
 ## Wrong guesses
 

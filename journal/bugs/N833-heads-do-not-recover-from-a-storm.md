@@ -1,6 +1,6 @@
 # N833: heads do not recover from a storm on real processes
 
-Status: open. It is a regression from 8c515bd9.
+Status: fixed for the default placement. [N880](N880-two-query-regions-exhaust-the-heap.md) is what remains.
 
 **Found** by `bench skywatch --scenario storm --nodes-per-region 3 --fault-duration 30s`, at the full load with 256 MiB per node. Each row is three runs on an idle
 32-core machine, alternating with 8c515bd9.
@@ -28,8 +28,7 @@ the heads of `beam_health`, `sky_hotspot` and `brightest` were the six that stal
 
 **Wrong guess.** `StormTest` passed, and was taken as evidence. The simulation charges no CPU for planning and labels, has no heap, and has few streams.
 
-**Leads.** Lower `HeadGroups.MAX_HEADS_PER_NODE`, and keep large groups off ingest members. The quotas of `LaneMemory` and the input buffer together exceed the old generation.
-Heads with equal streams could share deadlines and coverage. Both chains replay, and replays that drift apart each fetch the whole span. The sync before delivery has not been
-measured at this size.
+**Fix.** [The live path](../live-path.md) lists the causes, the changes and the figures.
 
-**Test.** None. The overload simulation would have to charge for planning, labels and heap.
+**Tests.** `HealingWorkTest` counts the output that a healing repeats, and `SharedInputTest` the decoded rows and live spans per scan. `BufferMemoryTest` keeps live rows
+readable on a congested disk, and `InputProtocolTest` counts duplicate rows. No test measures the heap of a real node.
