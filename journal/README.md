@@ -77,7 +77,6 @@ One file per design decision: the problem, the options, the measurements and wha
 | [node-operations](node-operations.md) | Draining, removing and restarting nodes |
 | [one-pass-revision](one-pass-revision.md) | A revision follows its changes in one pass |
 | [one-redo-per-fragment](one-redo-per-fragment.md) | One replica redoes, and its peers copy |
-| [replay-jobs](replay-jobs.md) | Jobs on other nodes compute a backlog, once for both chains |
 | [one-shot-select](one-shot-select.md) | One-shot SELECT |
 | [operator-scaling](operator-scaling.md) | Cost of the operators at ten times the rows |
 | [operator-tuning](operator-tuning.md) | Tuning the operators |
@@ -99,6 +98,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [released-data](released-data.md) | Testing that released data opens |
 | [removed-nodes](removed-nodes.md) | What a removed node can still do; bridges |
 | [replay-gate](replay-gate.md) | Replay and backlog yield while live output is late |
+| [replay-jobs](replay-jobs.md) | Jobs on other nodes compute a backlog, once for both chains |
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
 | [replica-states](replica-states.md) | The states of a stage replica, and the interface to its runtime |
 | [request-memory](request-memory.md) | The memory of requests |
