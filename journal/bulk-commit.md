@@ -28,6 +28,9 @@ It has one query, so it shows ingest without the competition of a full replay.
 | Stalls of an event loop, full collections | None |
 | Healthy | 3.2 cores; p99 acknowledgement 61 ms |
 
+With all 200 queries on the same oversubscribed machine, the transfer is much slower: after two storms of 60 s it took 6.5 s per partition on average, and 12.5 s at most.
+Reading 16 blocks ahead instead of 4 showed no clear gain in one storm of 30 s, in which one partition's round restarted four times. The cause is not traced.
+
 The disk's roofline was 1.4 to 1.7 GB/s (`dd` with fsync). Of the remaining CPU, sockets and the transport's copies take the most, then the write.
 
 ## Rejected
