@@ -110,6 +110,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [rollback](rollback.md) | Rollback: checkpoint/redo or undo/redo |
 | [runtime-deletion](runtime-deletion.md) | Deleting the old runtime: labels, status and polls |
 | [runtime-replacement](runtime-replacement.md) | Replacing the runtime in steps |
+| [runtime-results](runtime-results.md) | What the runtime's replacement gained and cost |
 | [scan-replicas](scan-replicas.md) | One execution of a scan, or two; no log of its output |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
 | [security](security.md) | Certificates for nodes, tokens for clients |
