@@ -174,4 +174,23 @@ Every planted edit still matches its file once. That they are caught is their au
 | b295db9d pins K33, N460 and N831, and restricts expected failures to one severity | Stricter. |
 | `CookbookTest` closes the stream of versions | The same records are required. It follows from N808's rule, which has an upgrade step. |
 | 2de62a48 marks two overload cases as N460, and unmarks four that pass | **Weaker.** Both marked cases passed at 8c515bd9. Seed 3 with a burst has left the test that requires every budget. The four unmarked cases show no fix. |
-| `test_released_data.py` abandons the hole of a stream without stored boundaries | Not checked. It repeats the reviewed change of `ReleasedDataTest`. |
+| `test_released_data.py` abandons the hole of a stream without stored boundaries | The same assertion about alerts. Its expected ids come from the record, so only `ReleasedDataTest` would show lost rows. |
+
+## From 69446088 to fb1c5a17
+
+Checked by a model that wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| `ExactLabels` accepted any site without spans; no test bounded a stage's spool; N443 and the rest of N202 had no row | Were weaker. Restored; see N840 and N841. |
+| e70b55ae lists the failing checks of `OverloadSimulationTest` (N842) | **Weaker.** Eleven checks of six schedules had to pass, and may now fail by any amount. They include heap growth at seed 9 and 90%, which N842's row omits. Seeds 3 and 51 now require every budget, and each list is exact. |
+| `ChunkRunner` records no step for a chunk that continues a scan step | **Weaker.** The cost model and the count of computations miss it. |
+| Deleted tests of replica ranking (K12) | **Weaker** for several stages: only random seeds check that the replica with more input is used. |
+| K33, N816, N841, N880, N890 | No test shows them. N833 was closed by benchmark runs, and has no test either. |
+| `MeteredLoop` charges a step to its worker, and has no pacer | It follows the product. The total CPU time is the same. |
+| The eviction in `FailureAfterRestartTest`; `RedoFailoverTest`; `QueryStatusTest` | Other timing or nodes restore the trigger. The assertions are the same. |
+| A replacement after a reboot (N830); `--resume` (N861) | A refusal, and the same records. `AgentRestartTest` now requires exit code 1 although its record is complete. |
+| `TentativeRows`, `StableOutput`, references without sharing, `RestartVerifier` | Stricter. |
+| Planted bugs | Each of the ten ported ones fails its test. |
+| Other edits and deletions | As strict, or deleted with their classes. |
+| The counterexamples of N427 and N860 | Both hold. Stopping is possible for N427 at each rotation, and for N860 without admin tokens; not doing so is a choice. |
