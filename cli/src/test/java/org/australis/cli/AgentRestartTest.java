@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent continues after rotations, backfills, other agents and changes of a stream's state. */
 @Timeout(60)
@@ -46,6 +47,18 @@ class AgentRestartTest extends SingleNodeFixture {
         try (CommandProcess _ = startFollowing("repeated", file)) {
             assertThat(readRecordUntil("repeated", 7)).isEqualTo("1,11,0 1,11,30 1,11,40 1,11,60");
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N920", withExceptions = AssertionError.class)
+    void resumeOfADifferingFileFinishesAfterItHasRecoveredHeldRows() throws Exception {
+        createTable("differing", 1);
+        try (CommandProcess _ = startFollowing("differing", writeFile("2,1,20", "6,1,60"))) {
+            readRecordUntil("differing", 5);
+        }
+        runCommand("ingest", "differing", writeFile("1,1,10", "2,1,20", "6,1,60", "7,1,70"), "--resume", "--close")
+                .assertFailure("all other input is sent, but the record may lack skipped rows");
+        assertThat(readRecord("differing")).isEqualTo("1,11,20 1,11,60 1,11,70");
     }
 
     @Test
