@@ -40,6 +40,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [failure-detector](failure-detector.md) | One failure detector per peer |
 | [fences](fences.md) | Fences: what limits a query, and what a statement may block |
 | [file-input](file-input.md) | File input |
+| [final-promise-check](final-promise-check.md) | The last independent check of the promises |
 | [fork-and-rejoin](fork-and-rejoin.md) | A forked table is read once |
 | [freshness-check](freshness-check.md) | Checking freshness |
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
@@ -60,6 +61,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [lane-trees](lane-trees.md) | Lanes across stages: trees of numbered events |
 | [lanes-under-overload](lanes-under-overload.md) | A head's lanes under overload |
 | [late-is-not-absent](late-is-not-absent.md) | Busy producers are waited for; when a span is revised |
+| [late-tentative-work](late-tentative-work.md) | Tentative work that a CPU shortage makes late |
 | [later-stages-model](later-stages-model.md) | A model of lanes across stages |
 | [limits-tested](limits-tested.md) | Tests of the documented limits |
 | [live-copies](live-copies.md) | Sources always send to both home members |
@@ -95,8 +97,11 @@ One file per design decision: the problem, the options, the measurements and wha
 | [python-client](python-client.md) | The Python client |
 | [query-replacement](query-replacement.md) | Replacing a query at a boundary |
 | [query-start](query-start.md) | What a query's start means |
+| [regression-run](regression-run.md) | The reproductions of earlier bugs, run again |
 | [released-data](released-data.md) | Testing that released data opens |
+| [relocation](relocation.md) | Chains in all regions, and moving a running query |
 | [removed-nodes](removed-nodes.md) | What a removed node can still do; bridges |
+| [replay-cost](replay-cost.md) | The CPU cost of a correction |
 | [replay-gate](replay-gate.md) | Replay and backlog yield while live output is late |
 | [replay-jobs](replay-jobs.md) | Jobs on other nodes compute a backlog, once for both chains |
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
@@ -113,6 +118,8 @@ One file per design decision: the problem, the options, the measurements and wha
 | [runtime-results](runtime-results.md) | What the runtime's replacement gained and cost |
 | [scan-replicas](scan-replicas.md) | One execution of a scan, or two; no log of its output |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
+| [schema-changes](schema-changes.md) | Changing a live schema |
+| [sealed-job-output](sealed-job-output.md) | Jobs seal panes, and a step merges its windows together |
 | [security](security.md) | Certificates for nodes, tokens for clients |
 | [session-layer](session-layer.md) | Session layer |
 | [shared-scans](shared-scans.md) | Forks, skipped groups and shared scans |
@@ -126,12 +133,15 @@ One file per design decision: the problem, the options, the measurements and wha
 | [spool-quota](spool-quota.md) | How much a blocked replica spools |
 | [stable-and-tentative-lanes](stable-and-tentative-lanes.md) | Correcting without going silent |
 | [stable-label](stable-label.md) | The lane decides what is stable |
+| [staged-queries-after-healing](staged-queries-after-healing.md) | Late rows of staged queries after healing |
+| [storm-on-separate-machines](storm-on-separate-machines.md) | The storm on separate machines |
 | [sync-marker](sync-marker.md) | Telling damage from a torn write |
 | [temporal-join](temporal-join.md) | Temporal join |
 | [ten-minute-split](ten-minute-split.md) | Ten-minute splits on 300 and 36 nodes |
 | [tentative-versions](tentative-versions.md) | Choosing between replicas' tentative versions |
 | [timestamp-cursor](timestamp-cursor.md) | The cursor, and the order of rows |
 | [tls-through-relays](tls-through-relays.md) | TLS through relays |
+| [transport-cost](transport-cost.md) | The transport's cost |
 | [trimmed-resend](trimmed-resend.md) | Resending rows that the retention has removed |
 | [value-index](value-index.md) | Joins on a hot key |
 | [wan-emulation](wan-emulation.md) | WAN emulation |

@@ -84,6 +84,6 @@ With those changes of the test, all 75 seeds from 7000 accounted for every row. 
 
 ## What remains unknowable
 
-- Bytes that are written to an empty followed file and truncated away before the agent looks leave no trace.
+- Bytes that their writer truncates away, with the same descriptor, before the agent looks leave no trace ([N427](bugs/N427-unseen-rotation.md)).
 - Another program may read from an anonymous pipe between two agents.
 - A sender may drop rows between two connections to a running agent. A reset and lost datagrams are bad rows, but leave no gap.

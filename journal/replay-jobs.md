@@ -4,7 +4,7 @@
 
 With the first heads, a real 30 s storm was not corrected within 45 s ([N833](bugs/N833-heads-do-not-recover-from-a-storm.md)). Both chains replayed. Each query did so by itself, through the
 buffer of the live input, on the nodes whose heaps were fullest, and queries that drifted apart each fetched the node's whole selection again.
-[replay.md](../docs/replay.md) has the result.
+[replay.md](../docs/internals/replay.md) has the result.
 
 ## Options
 
@@ -56,3 +56,35 @@ So the operators alone fill the budget with C1, and the log, the transfer and th
 1. One job for all owners, which reads and transfers each row once.
 2. The stage of `beam_health` runs on its owner, beside a tentative copy of its state. A job that starts from a checkpoint would move that work and its collections away.
 3. A worker compiles every query at its first job. The first job of 45 tasks took 5 to 8 s on saturated cores.
+
+## The critical path of a 60 s storm
+
+Two profiled runs of 36 nodes on 22 cores of a shared machine. The first was corrected in 26 s. In the second, 12 `beam_health` queries became current only after the load had ended, at 40 s.
+
+| Seconds after healing | Event | Run |
+|---|---|---|
+| 1 | The replicas have their roles, and the first jobs start. | Second |
+| 3 to 9 | The backlogs of ten partitions have been transferred. Two more restart their transfer, and end at 11 and 12. | First |
+| 4 to 30 | Jobs over 5 s of `beam_health` take 2 to 5 s each. | Second |
+| 7 to 35 | At one owner, seven jobs take 16 to 22 s each. | Second |
+
+| Work during the first correction | Cores | Allocation, MB/s |
+|---|---|---|
+| Event loops, including live work | 7.3 | 2,800 |
+| Garbage collection, with about 180 full collections | 3.4 to 4.7 | |
+| Jobs and the stable lanes' stages | 1.75 | 1,030 |
+| Members reading (0.30), decoding (0.36), selecting (0.24) and encoding (0.27) the log | 1.27 | 1,920 |
+| Disk threads | 1.07 | |
+
+- **The slow owner** had 12 of the 20 `beam_health` heads of its chain, and was an ingest member too. Its live heap of 150 to 180 MiB filled the old generation: 84 full collections, and 16 s of pauses.
+  Its replay threads used at most 0.1 cores. After the load had ended, its jobs covered about 55 s of input in 5 s. Which rule held its lanes back is not traced.
+  Its standby did not take over, since any progress counts, also one slower than real time.
+- **The log is read about ten times:** members allocated 13 GB of read buffers for a backlog of 1.2 GB. In the second run, 19 owners had 487 jobs, of which 188 returned under 2.5 s of output.
+
+Two changes followed, and neither was timed by itself. Readers of committed rows ask a member with many heads after the other members of its region, and they and the owners of jobs receive
+messages in the transport's reused buffer.
+
+Tried and not kept: a lane waits up to 1.5 s for a full span while its backlog commits. One run, which also had the changes above and others, was corrected in 18 s with no late row.
+But 168 of its 399 jobs were still short, so the guess that most short jobs follow the commit is not confirmed. No node of that run had over 5 s of pauses.
+
+Not built: one job for all owners; decoding only the filter's columns before the selected rows; a takeover from a peer that is slower than real time.

@@ -29,7 +29,7 @@ all input was cut off). The table counts the other seeds that fail without the e
 | A paused site drains and disconnects first | | Accepted, with a gap: no random run has a connected source that sends only heartbeats. |
 
 A count of 0 does not show that the product meets the stricter check: the exemptions were written for seeds that failed. The soak
-figure in [simulation](../docs/simulation.md) was measured with them, so its `Freshness` count is a lower bound for today's check.
+figure in [simulation](../docs/internals/simulation.md) was measured with them, so its `Freshness` count is a lower bound for today's check.
 
 ## Checkers of real clusters
 
@@ -194,3 +194,56 @@ Checked by a model that wrote none of these changes.
 | Planted bugs | Each of the ten ported ones fails its test. |
 | Other edits and deletions | As strict, or deleted with their classes. |
 | The counterexamples of N427 and N860 | Both hold. Stopping is possible for N427 at each rotation, and for N860 without admin tokens; not doing so is a choice. |
+
+## From 322e186d to a15aac9a
+
+Checked by a model that wrote none of these changes. It read every changed line of an existing test, invariant or checker. It ran `StallTest`, `ClusterSamplerTest` and
+the tests that it changed, but not `OverloadSimulationTest` or the planted bugs. Nobody else has checked its own changes.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `Stall` counts input that a source sent in a split as arriving at healing (N933) | **Weaker by one tick of supply per split and source, and accepted.** That input does arrive, and the bound then starts again. It never applies to a killed source. It also applies to a paused one, which cannot send, and that is wider than needed. The names of missing input are checked as before. |
+| `ClusterSampler` counts the first restart after damage as the loss of the disk (N933) | **Weaker, and accepted.** It happens once per disk, and lasts until 5 s without a fault. It is wider than needed: it also applies if the damaged file was repaired or deleted before. |
+| `sendsABoundedWindowToAMemberThatDoesNotSync` admits 68 MiB, not 36 | The product's window doubled, and the slack is still 4 MiB. But with its heap of 256 MiB, a quarter of the heap equals the cap, so either bound could have been deleted. **Restored:** 128 MiB of heap must give 28 to 36 MiB, and 1 GiB 60 to 68. |
+| `DelayedScriptTest` starts with the newer SQL | With an unchanged replacement as a no-op, no delayed script met a later one that created a version. **Restored** as a third case. |
+| `clusterFailsOnlyTheChecksOfKnownIssues` is deleted | Its seven schedules now require every budget, which is stricter. No budget, seed or cost model changed. **But N460, N461 and N842 are open and have no expected failure left.** The seeds 101, 107 and 118 of `soak` still show them, which their rows now say. They are not pinned. |
+| Lifecycle seeds with remainder 1 modulo 3 change schemas | Stricter, but those seeds name other runs. The two pinned seeds are not among them. 4 of the 11 seeds of `unopened-copy-counts-as-absent` and 5 of the 15 of `outdated-history-answer` are; **whether those bugs are still caught was not run.** |
+| `RecordOracle` lets a replacement of reference rows be the statement between two versions | It admits more only in runs with that new statement, which creates a version. A refused one does not count. `GenerationOracle` admits a generation at any time once its request has timed out. |
+| `rebootOfAllNodesNeedsNoRelease` now requires a release | A changed design that costs availability. Reboots that one voter outlives, and restarts of all processes, must still need none. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| The other tests that replace a query with an equal one now change an option | The same assertions, and each replacement differs from its predecessor. `HttpApiTest` covers the delayed statement after a no-op. |
+| `Placement.fromStatus` reads the assigned nodes | As strict for a complete status. A fragment without an answer used to vanish from the requirement, and a replica without one excused its region. It does not check that the replicas run; the subscriptions do. |
+| `AgentFaultTest` truncates unread files; `BufferMemoryTest` collects garbage; the former expected failures of N427, N860 and N920 must pass | Stricter. |
+| `ParquetInputTest` and `InputReaderTest` refuse a map and an array of arrays | The former inputs are now read. |
+| The other tests | New signatures, fields, paths and cases. |
+
+### The two remaining losses
+
+Of the ids that were to be fixed by stopping, only N427 is listed. N860 is what remains of N801.
+
+| Id | Verdict |
+|---|---|
+| N427 | **The counterexamples hold.** Repeated with inotify at sizes 0 and 5, both histories gave one `IN_MODIFY`. Stopping would mean stopping at every append. **The row understated the loss:** after the first record, a rewrite that opens the file and keeps the seen bytes is missed too, as a run of `RotationWatcher` showed. Its events are those of two appends with an open each, so the argument extends to it, and the row now says so. An empty first file without inotify has no counterexample: the agent could stop there. |
+| N860, the remedy | Holds: a power loss and a boot from snapshots leave equal states. |
+| N860, stopping for an admin token | **Holds only if a request must be able to end the stop.** A stop that only a change of the nodes' files ends is possible, and is rejected for its cost. N801's remedy also exempts admin tokens. |
+| N860, stopping for another token | **No strict counterexample.** Its file concedes that stopping is possible. It would give up freshness in a split with a reboot, and a cut-off node would still miss other revocations. So accepting the token after 10 s is a choice between two promises. It needs no split: voters that boot over 10 s later have the same effect. |
+
+### Two changes of the product
+
+| Change | Verdict |
+|---|---|
+| N960, `ReplayScheduler.startJobs` | It terminates. An iteration either adds to at most 9 running jobs, or gives a waiting reader a job that no iteration can end. The ended job is next for no waiting reader, so it creates no further such reader. 20,000 random reads, cancellations and reopenings started at most 9 tasks at one instant; with the fix reverted, they and `ReplaySchedulerTest` fail. |
+| Starvation there | By reading, none is permanent. Waiting readers come first, the earliest span first, and earlier readers advance toward later ones. A later reader can wait for the whole backlog of nine earlier groups. A reader that is busy with a slice can lose its job once per tick, and repeats that warm-up. |
+| An overflowing sum in an omissible group counts no error | It cannot change stable output: the sum is NULL, `HAVING` rejects the group, and the count is only reported. **The same joint windows could fail a query in a replay but not live,** by the size limit of an array: [N1050](bugs/N1050-array-of-an-omissible-group.md), now fixed. Groups that a scan omits by their row count were not examined. |
+
+## A race in `RestoredClusterTest`
+
+`theBlockOfARotationIsFilledByBothFiles` killed its agent as soon as the record had the rows. In one run the agent had not stored the acknowledgement, so the next command resent
+the block and filled the hole that the test expects. The test now also waits for the agent's acknowledgement, as `ingestAndRestore` does. Its assertions are unchanged.
+A tester, a model, read the change and accepts it: the wait only establishes the test's premise, that the restore loses acknowledged rows, and weakens no assertion.

@@ -7,8 +7,8 @@ Status: open
 - **Cause.** See [overload-on-300-nodes](../overload-on-300-nodes.md) and [ten-minute-split](../ten-minute-split.md).
 - **Measured.** On 9 nodes with spare cores, no row is late after a restart of all nodes ([K35](K35-late-rows-after-restart.md)). In `soak 8 1 --overload 90`, a restart took 384 s
   to recover, against 349 s, and a stable frontier stood still for 66 s. In a trace of that seed the host was saturated throughout, at first mostly by tentative lanes.
-- **Fix.** Not attempted: the stable lanes wait for a core.
-- **Test.** Two tests of `OverloadLatenessTest` and three of `OverloadSimulationTest` are expected to fail.
+- **Fix.** That seed now [recovers in time](../late-tentative-work.md). Real processes were not measured again.
+- **Test.** Two tests of `OverloadLatenessTest` are expected to fail.
 
 ## Cost of the fixes since cc10a336
 

@@ -35,3 +35,5 @@ The stricter checks add two open classes. A replica with an old catalog names on
 also be wrong for a moment: `stalled` on a saturated connection, or `stable` at a subscription that has had no live output yet.
 
 **Tests.** `LiveBroadcasterTest.liveSegmentOvertakesTheRevisionsOfOldOutput`, and seed 8811455 of `AllFaultsSimulationTest`.
+
+**Now.** That case passes. `LatenessSimulationTest`, with seed 10161, is expected to fail.

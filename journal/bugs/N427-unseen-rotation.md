@@ -25,15 +25,29 @@ a copy and the truncation, or to an empty file that was then truncated. The agen
 
 **Narrowed** by [the redesign](../agent-continuity.md). No file is guessed. A rotation that no agent has watched leaves a gap. `RotationTest.aFileThatNoAgentHasSeenLeavesAHoleThatItCanFill`.
 
-**Still open.** A new file that is written and truncated before the agent first reads it equals one that never had those bytes, and inotify
-reports a truncation as a write. Stopping would mean a gap at every rotation. Seed 1080 of `AgentFaultTest` hit this within 7 ms.
-`FollowedFileTest.aSuccessorThatIsWrittenAndTruncatedUnseenIsNoDirectOne` is expected to fail.
+**Narrowed again, by stopping.** A file that was written and truncated before the agent had read a record equalled one that never had those bytes. Seed 1080 of `AgentFaultTest` hit this within 7 ms.
 
-## Counterexample
+| While | Rule |
+|---|---|
+| No agent runs | At offset 0, the fingerprint has the first two lines, since a rewritten file may repeat its header. A shorter file is resumed only if its size and time are unchanged, or an agent has stored the fingerprint of its first record. The first version lacked that, and `SourceOutageTest` got a gap. |
+| An agent runs, or is stopped | Until it has two lines or a record, `WriteHistory` follows the file's events. A write, an open or a close, and another write between two looks is a gap. `copytruncate`, `> file` and `truncate -s 0` all open the file. |
 
-Written by a model. Nobody else has checked it yet.
+| Option | Verdict |
+|---|---|
+| A gap at every rotation | Closes each truncation to 0. But every nightly rotation would stop stable output until an operator came, and the design requires that a watched rotation continues. |
+| A gap after three writes between two looks, which a loss needs | The kernel merges the events unless the file has a watch of its own, which a new file lacks. Any block of lines would be a gap. |
+| A gap after a write that follows another open | Chosen. Two quick appends with an open each cause a gap without a loss; `--append-only` is the user's word against that. |
 
-Between two looks of the agent at a file of size N, a writer does one of these. N is 0 after a rotation.
+The rule of two lines was a wrong guess, and [N1000](N1000-repeated-preamble.md) replaced it with a parsed row.
+
+The directory's watch now gets every write, so a stopped agent's queue can overflow. That counts as a missed file only if the directory's time has changed.
+
+**Tests.** `RotationTest.rowsThatAreTruncatedBeforeAnyAgentHasSeenAByteLeaveAHole` and `FollowedFileTest`, whose `aSuccessorThatIsWrittenAndTruncatedUnseenIsNoDirectOne` was expected to fail.
+`AgentFaultTest` again truncates unread files. `aWriterThatTruncatesItsOwnUnreadRowsLeavesABreak` is expected to fail.
+
+## Counterexample to what remains
+
+Written by a model. Between two looks of the agent at a file of size N, a writer does one of these with a descriptor that is already open.
 
 | History | System calls | Right outcome |
 |---|---|---|
@@ -41,7 +55,7 @@ Between two looks of the agent at a file of size N, a writer does one of these. 
 | 2 | `write("lost\n")`, `ftruncate(N)`, `write("kept\n")` | Leave a gap. |
 
 **To the remedy, a proof of continuity.** Both leave the same inode, creation time, size and bytes, and the times of the last write. Linux reports a truncation as `IN_MODIFY`, and merges equal
-consecutive events. With a watch for all events, both gave `IN_CREATE, IN_OPEN, IN_MODIFY` for N = 0, and one `IN_MODIFY` for N = 5. While no agent runs, there are no events at all.
+consecutive events. With a watch for all events, both gave `IN_CREATE, IN_OPEN, IN_MODIFY` for N = 0, and one `IN_MODIFY` for N = 5. `truncate(2)`, which opens nothing, is the same.
 
-**To stopping.** The two histories exist before every read of new bytes, at any offset. An agent that leaves a gap wherever history 2 is possible therefore leaves one at every append,
-and commits nothing. So `--follow` must assume that a writer does not take back bytes before they are read. A gap only at N = 0 would cover `copytruncate` and `> file`, but would put a hole after every ordinary rotation.
+**To stopping.** The two histories exist before every read of new bytes, at any offset. An agent that leaves a gap wherever history 2 is possible leaves one at every append, and commits nothing.
+For N = 0 alone, history 1 is every ordinary rotation, so stopping is the first option above. Without inotify each rotation is a gap anyway, but a first file that is empty at the start is not protected.

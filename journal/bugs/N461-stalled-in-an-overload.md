@@ -10,4 +10,9 @@ Status: open
   - `RunningScan.isSilent` subtracts `getNetworkLagNanos`. Seed 4 then no longer names reachable sites, but seeds 4 and 9 still name a fragment.
   - `StallDetector` gives a replica that has reported being busy a silence timeout of half of `max_delay`. Alone, it passes neither seed.
     With both, seed 9 passes, and seed 4 has 2 violations instead of 8.
-- **Test.** `OverloadSimulationTest.clusterFailsOnlyTheChecksOfKnownIssues` expects this failure.
+- **What remains** after [three changes](../late-tentative-work.md#false-stalls). In `soak 107 1 --overload 70 --triggers COLD_START`, all nodes slow to an eighth at once. The subscriber of an eight-stage query
+  then gets no news for `max_delay` after its last timely output.
+- **Test.** `OverloadSimulationTest` requires the right status in its seeds. `OverloadKnownIssuesTest.reachableQueryIsNotStalledInAColdStart` runs seed 107 and is expected to fail.
+
+**One cause on heads.** A replica reported itself absent while any step of its foremost lane outlasted `max_delay`, including a replay step whose thread of low priority only waited for a core.
+Such steps no longer count. Seed 3 at 150% had the wrong status before that change and not after it, but its schedule changed too.

@@ -1,6 +1,6 @@
 # N816: a region does not recover from a burst
 
-Status: open.
+Status: the backlog now drains, and the region recovers. It is open because that takes far longer than the correction bound.
 
 **Found** on two nodes of 2 GiB with 161 queries and 4 shared cores, which hold 350,000 rows/s. 100 s after 15 s at 800,000 rows/s, the stable lag was 108 s and growing.
 Both event loops were saturated, the sources' unacknowledged segments grew by 80 a second, and the heap after collections rose from 70 MB to 1.5 GB, with 30 MB of state.
@@ -14,4 +14,25 @@ Both event loops were saturated, the sources' unacknowledged segments grew by 80
 **Tried, and not kept.** A read limit of 8 MiB shared by the sources, together with subtracting those 100 ms. 45 s after the burst, the median latency of live rows was 166 ms instead of 6.4 s,
 but the backlog still grew. These are single runs of different commits under different outside load, so the gain is not established.
 
-**Test.** None.
+**Causes.** The burst leaves a hole in the input, the hole keeps the loops saturated with tentative work, and saturated loops committed no faster than the steady rate. Four limits were per turn or per commit:
+
+| Limit | Change | Gain by itself | Test |
+|---|---|---|---|
+| A round of syncs also waited for each chunk that was sealed during it | `GroupSync.limitRound` | A source's backlog of 30 s, with tasks of up to 36 ms: 78 to 12 s. The test's chunks have 16 KiB; real ones rarely extend a round more than once | `commitsTheBacklogOfASourceWhileAllLoopsAreSaturated` |
+| The commit window grew from 8 KiB by a quarter per commit | Live bytes count towards its growth | 12 to 8 s. With tasks of up to 156 ms, from over 100 s to 28 s, and 29 to 37 s on four seeds of a later build | The same |
+| A poll read 256 KiB of a source | The primary's sources share 16 MiB | Not measured by itself | `primaryReadsAWholeCreditPerPollOnlyFromAFewSources` checks only the limit |
+| A current backup got 4 MiB per round trip, which was about 17 MB/s | It gets blocks on stripes once 8 MiB are unsent | The last acknowledgement of a burst: 6.1 to 0.7 s after its end | `stripesABurstThatExceedsTheCreditOfTheStream` |
+
+`bench skywatch --scenario burst --regions 1 --nodes-per-region 2 --heap 2g --rate 350000 --burst-rate 1500000`, one run each, with a profiler. The builds also differ in other changes.
+
+| Build | Backlog acknowledged after the burst | Correction |
+|---|---|---|
+| The first three changes, with the read limit also on backups | 35 s | No subscription was stable after 60 s, when the load ended |
+| All four | 20 s | 73 s, under load |
+
+The first setup, on 4 shared cores, has not been repeated on an undisturbed machine. Full collections still left 350 to 450 MB, which was not traced.
+
+**Also tried, and not kept.**
+
+- Admitting backlog for a quarter of the loop's time, as `PacedTask` does for a transfer. It delayed live rows at a slow home member by 850 ms, because the window does not see a backup's busy loop.
+- The least queuing delay since the last acknowledgement, instead of the last one. It changed no simulated time.

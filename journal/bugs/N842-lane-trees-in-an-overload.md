@@ -1,6 +1,6 @@
 # N842: lane trees exceed the budgets of an overload
 
-Status: open. It is a regression of [lane trees](../lane-trees.md).
+Status: open for the WAN traffic. The recovery time and the heap are [fixed](../late-tentative-work.md). It was a regression of [lane trees](../lane-trees.md).
 
 - **Found by** `OverloadSimulationTest`.
 - **Symptom.** Six of 18 schedules send 1.34 to 1.44 times the healthy WAN bytes per row, against 1.3. Seed 9 recovers in 42.9 s at 70% load, against 40.6 s. At 90% it does not within 386 s, and a heap grows by 2,271 KiB, against 2,048.
@@ -8,4 +8,20 @@ Status: open. It is a regression of [lane trees](../lane-trees.md).
 - **Cause.** Read, not measured: where both replicas of a stage run one tree, each consumer gets every event twice, beside the stable output. While the CPU is short, a tree also takes time from the stable lanes
   until the head finds the correction diverging, which takes 9 s or more.
 - **Fix.** The journal entry lists two failed attempts. Taking a tree's events from one replica has not been tried.
-- **Test.** `OverloadSimulationTest.clusterFailsOnlyTheChecksOfKnownIssues` expects exactly these failures.
+- **What remains.** `soak 118 1 --overload 70 --triggers SLOW_CPU` sends 1.59 times the healthy bytes. In a trace of an earlier build, the spare members' reports and relayed frames made up most of the excess.
+- **Test.** `OverloadSimulationTest` requires every budget of its seeds. `OverloadKnownIssuesTest.wanTrafficStaysWithinItsBudgetInACpuShortage` runs seed 118 and is expected to fail.
+
+## Traced
+
+In seeds 4, 8 and 9 at 70%, tentative steps take 85 to 110% of the healthy CPU time for the first 30 s after the trigger, and stable steps 10 to 45%. The head's scans are on time,
+and the later stages are not. Single runs, in seconds until recovery:
+
+| Variant | Seed 4 | 7 | 8 | 9 |
+|---|---|---|---|---|
+| Bound | 53.7 | 42.7 | 77.0 | 40.1 |
+| Trees with a bounded lookback never pause | 71.9 | 40.8 | Over 154 | 78.0 |
+| The same, but they pause once the head's lateness exceeds its lead over the stable lane | 71.9 | 28.6 | Over 154 | Over 80 |
+| Trees pause when the correction diverges, and a stage does not slow its replay beside an overdue tree | 44.4 | Not run | 125.2 | 41.7 |
+| In the code: trees pause when the correction diverges. A later build, with another schedule. | 30.1 | Not run | Not run | Over 82 |
+
+A change of schedule alone moves a seed by a factor of two, so the table ranks nothing. The second needs the last stage's lateness, which `Demand` does not carry. The third was not measured in a real storm, where the slower replay protects live rows.

@@ -13,6 +13,7 @@ import org.australis.catalog.CatalogProtocol.SubmitResponse;
 import org.australis.catalog.CatalogProtocol.VersionRequest;
 import org.australis.catalog.CatalogProtocol.VersionResponse;
 import org.australis.catalog.metadata.RestoreHoldEntry;
+import org.australis.catalog.security.RebootHoldEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
@@ -117,6 +118,17 @@ public final class ReplicatedCatalog implements Catalog {
                 : RestoreHoldEntry.describeHold(getReceivedState());
     }
 
+    /** Returns why this node refuses tokens without the admin role, or empty. A restore also refuses them. */
+    public String describeTokenHold() {
+        if (!describeRestoreHold().isEmpty()) {
+            return describeRestoreHold();
+        }
+        return restoreGuard.isVerifyingReboot() && RebootHoldEntry.hasNonAdminToken(getReceivedState())
+                ? "node " + endpoint.name()
+                        + " has rebooted, and accepts only admin tokens while it asks the catalog leader for revocations"
+                : RebootHoldEntry.describeHold(getReceivedState());
+    }
+
     @Override
     public void addListener(Consumer<CatalogSnapshot> listener) {
         listeners.add(listener);
@@ -127,7 +139,7 @@ public final class ReplicatedCatalog implements Catalog {
         return copy.getReceivedState();
     }
 
-    /** Calls {@code listener} after each change of {@link #getReceivedState} or {@link #describeRestoreHold}. */
+    /** Calls {@code listener} after each change of {@link #getReceivedState} or {@link #describeTokenHold}. */
     public void addReceiptListener(Consumer<CatalogSnapshot> listener) {
         receiptListeners.add(listener);
     }

@@ -5,7 +5,9 @@ import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +113,9 @@ final class IngestCommand implements Callable<Integer> {
     @Nullable
     String from;
 
+    @Option(names = "--replace", description = "Replace the rows of a reference table. Its queries keep their records.")
+    boolean replace;
+
     @Option(names = "--pace", description = "Replay at event-time speed.")
     boolean pace;
 
@@ -120,6 +125,9 @@ final class IngestCommand implements Callable<Integer> {
 
     @Option(names = "--follow", description = "Keep reading as the file grows.")
     boolean follow;
+
+    @Option(names = "--append-only", description = "Declare that nothing truncates the files that --follow reads.")
+    boolean appendOnly;
 
     @Option(names = "--close", description = "Close the streams at the end, for good.")
     boolean close;
@@ -172,18 +180,23 @@ final class IngestCommand implements Callable<Integer> {
         IngestOptions options = createOptions(paths);
         KafkaInput topic = kafka.topic == null ? null : createKafkaInput(kafka.topic, options, messages);
         String tableName = table.toLowerCase(Locale.ROOT);
-        List<Input> inputs = InputFiles.createIngestInputs(paths);
+        List<Input> inputs =
+                options.mode() == IngestOptions.Mode.FOLLOWED_FILE ? List.of() : InputFiles.createIngestInputs(paths);
         Path badRowsFile =
                 options.spoolRoot().resolve(URLEncoder.encode(tableName, StandardCharsets.UTF_8) + ".bad-rows.jsonl");
         try (AustralisClient client = cluster.connect("source");
                 RejectionLog rejections = rejectionOptions.openIngestLog(
                         paths, messages, badRowsFile, options.mode() != IngestOptions.Mode.FILES);
                 Ingest ingest = new Ingest(client, tableName, options, rejections, messages::println)) {
+            if (replace) {
+                ingest.replaceRows(inputs);
+                return 0;
+            }
             switch (options.mode()) {
                 case FILES, REDIRECTED_FILE -> ingest.sendFiles(inputs);
                 case PIPE -> ingest.sendPipe(null);
                 case NAMED_PIPE -> ingest.sendPipe(paths.getFirst());
-                case FOLLOWED_FILE -> ingest.followFile(paths.getFirst());
+                case FOLLOWED_FILE -> ingest.followFile(paths.getFirst(), appendOnly);
                 case TOPIC -> ingest.sendTopic(Objects.requireNonNull(topic), describeTopic());
                 case CONNECTIONS, DATAGRAMS -> {
                     try (SocketListener listener = listen.bindListener(messages::println)) {
@@ -215,6 +228,7 @@ final class IngestCommand implements Callable<Integer> {
         requireUsage(
                 until == Timestamps.BEGINNING || !(isEndless() || close),
                 "--until excludes --close and input that never ends");
+        requireUsage(follow || !appendOnly, "--append-only needs --follow");
         requireUsage(!noSpool || spoolDirectory == null, "--spool and --no-spool exclude each other");
         requireUsage(speed == null || (speed > 0 && Double.isFinite(speed)), "--speed must be a positive number");
         requireUsage(
@@ -279,11 +293,18 @@ final class IngestCommand implements Callable<Integer> {
             return Pipes.isStandardInputFile() ? IngestOptions.Mode.REDIRECTED_FILE : IngestOptions.Mode.PIPE;
         }
         if (follow) {
-            return Files.isRegularFile(paths.getFirst())
-                    ? IngestOptions.Mode.FOLLOWED_FILE
-                    : IngestOptions.Mode.NAMED_PIPE;
+            return isSpecialFile(paths.getFirst()) ? IngestOptions.Mode.NAMED_PIPE : IngestOptions.Mode.FOLLOWED_FILE;
         }
         return IngestOptions.Mode.FILES;
+    }
+
+    /** An absent path may be that of a file which is being rotated. */
+    private static boolean isSpecialFile(Path path) throws IOException {
+        try {
+            return !Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     /** The last one is in the user's state directory, for a cluster directory that is read-only. */

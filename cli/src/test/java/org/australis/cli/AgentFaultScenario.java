@@ -178,10 +178,7 @@ final class AgentFaultScenario implements AutoCloseable {
                     mayHaveGap = true;
                 }
             }
-            case HEAL -> {
-                healAndWaitForRecord();
-                input.markRead();
-            }
+            case HEAL -> healAndWaitForRecord();
         }
     }
 

@@ -31,9 +31,6 @@ interface AgentInput extends Closeable {
     /** Injects the fault that is particular to this input. Returns whether the earlier lines are no longer readable. */
     boolean interruptProducer() throws Exception;
 
-    /** Declares that an agent has read the lines so far. */
-    default void markRead() {}
-
     /** Destroys lines that an agent may not have read. Returns false if this input has no such fault. */
     default boolean removeLines() throws Exception {
         return false;
@@ -44,9 +41,6 @@ interface AgentInput extends Closeable {
         private final Path path;
         private int rotationCount;
         private int removalCount;
-
-        /** The truncation of a file in which no agent has seen a byte leaves no trace (N427). */
-        private boolean isRead;
 
         FollowedFile(Path path) throws IOException {
             this.path = Files.createFile(path);
@@ -79,7 +73,7 @@ interface AgentInput extends Closeable {
             for (int number = 1; number <= rotationCount; number++) {
                 Files.deleteIfExists(Path.of(path + "." + number));
             }
-            if (++removalCount % 2 == 1 || !isRead) {
+            if (++removalCount % 2 == 1) {
                 replaceFile();
             } else {
                 Files.write(path, new byte[0]);
@@ -87,13 +81,7 @@ interface AgentInput extends Closeable {
             return true;
         }
 
-        @Override
-        public void markRead() {
-            isRead = true;
-        }
-
         private void replaceFile() throws IOException {
-            isRead = false;
             Files.move(Files.createFile(Path.of(path + ".new")), path, StandardCopyOption.ATOMIC_MOVE);
         }
 

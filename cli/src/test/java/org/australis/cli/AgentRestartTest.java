@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent continues after rotations, backfills, other agents and changes of a stream's state. */
 @Timeout(60)
@@ -50,7 +49,6 @@ class AgentRestartTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N920", withExceptions = AssertionError.class)
     void resumeOfADifferingFileFinishesAfterItHasRecoveredHeldRows() throws Exception {
         createTable("differing", 1);
         try (CommandProcess _ = startFollowing("differing", writeFile("2,1,20", "6,1,60"))) {

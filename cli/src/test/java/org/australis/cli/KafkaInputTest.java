@@ -3,6 +3,7 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -166,6 +167,28 @@ class KafkaInputTest extends RestoreFixture {
         runCommand(createCommand("expired", "--exit-at-end", "--resume", "--close"))
                 .assertSuccess();
         assertThat(readRecord("expired")).isEqualTo("1,11,1 1,11,2 1,11,3");
+    }
+
+    @Test
+    void resumeStoresTheRowsThatACommittedSpanLacks() throws Exception {
+        createTableAndTopic("skipped");
+        runCommand("ingest", "skipped", writeFile("1,1,1", "3,1,3")).assertSuccess();
+        sendValues("skipped", 0, formatJson(2, 1), formatJson(5, 1));
+
+        runCommand(createCommand(
+                        "skipped",
+                        "--exit-at-end",
+                        "--resume",
+                        "--from=beginning",
+                        "--close",
+                        "--spool=" + directory.resolve("skipped")))
+                .assertSuccess();
+
+        assertThat(readRecord("skipped")).isEqualTo("1,11,1 1,11,3 1,11,5");
+        assertThat(Files.readAllLines(directory.resolve("skipped/skipped.rejected.jsonl")))
+                .singleElement()
+                .asString()
+                .contains("\"n\":2");
     }
 
     /** The posted segment stands for a live segment that a killed run has committed before its backlog. */

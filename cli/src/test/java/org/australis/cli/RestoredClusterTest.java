@@ -73,11 +73,12 @@ class RestoredClusterTest extends RestoreFixture {
         Path file = Files.writeString(directory.resolve("divided.csv"), formatRows("1,1,10") + formatMarker(2));
         Path oldFile = directory.resolve("divided.1");
         String expectedRecord;
-        try (CommandProcess _ = SpooledRowsTest.startFollowing("divided", file, "--marker=#end", "--all-streams")) {
+        try (CommandProcess agent = SpooledRowsTest.startFollowing("divided", file, "--marker=#end", "--all-streams")) {
             restartNode(this::saveCopy);
             appendText(Files.move(file, oldFile), formatTime(2.5) + ",1,25\n" + formatTime(4) + ",1,40\n");
             Files.writeString(file, formatRows("3,1,30", "3.5,2,35", "4.5,1,45", "4.6,2,46") + formatMarker(5));
             expectedRecord = readRecordUntil("divided", 5);
+            agent.waitForOutput("acknowledged 7; boundary " + formatTime(5));
         }
         assertThat(expectedRecord.split(" ")).hasSize(7);
         restartNode(this::restoreCopy);

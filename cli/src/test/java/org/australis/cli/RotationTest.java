@@ -75,6 +75,38 @@ class RotationTest extends SingleNodeFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"KILL", "STOP"})
+    void rowsThatAreTruncatedBeforeAnyAgentHasSeenAByteLeaveAHole(String signal) throws Exception {
+        String table = "unread_" + signal.toLowerCase(Locale.ROOT);
+        createTable(table, 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startFollowing(table, file)) {
+            agent.sendSignal(signal);
+            Files.move(file, Path.of(file + ".1"));
+            Path copy = Files.copy(Files.writeString(file, formatRows("6,1,60")), Path.of(file + ".2"));
+            Files.writeString(file, formatRows("7,1,70", "8.5,1,85") + formatTime(10) + ",1,100\n");
+            agent.sendSignal("CONT");
+            try (CommandProcess _ = signal.equals("KILL") ? startFollowing(table, file) : null) {
+                GapTest.fillHole(table, GapTest.waitForHole(table), copy);
+                assertThat(readRecordUntil(table, 9)).isEqualTo("1,11,10 1,11,30 1,11,60 1,11,70 1,11,85");
+            }
+        }
+    }
+
+    @Test
+    void anAgentThatStartsBetweenARenameAndTheNewFileWaitsForIt() throws Exception {
+        createTable("absent", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        startFollowing("absent", file).close();
+        appendText(Files.move(file, Path.of(file + ".1")), formatTime(5) + ",1,50\n");
+        try (CommandProcess agent = startCommand("ingest", "absent", file, "--follow", "--from=boundary")) {
+            agent.waitForOutput("does not exist; waiting");
+            Files.move(writeFile("7,1,70", "9,1,90"), file);
+            assertThat(readRecordUntil("absent", 8)).isEqualTo("1,11,10 1,11,30 1,11,50 1,11,70");
+        }
+    }
+
     @Test
     void aTruncationFailsTheAgentAndItsSuccessorAbandonsTheGap() throws Exception {
         createTable("truncated", 1);

@@ -218,7 +218,7 @@ public final class FragmentHost {
         }
         queries.keySet().retainAll(queryIds);
         input.applyCatalog(snapshot);
-        replay.applyCatalog();
+        replay.applyCatalog(snapshot);
         consumerCheckpoints.retainQueries(queryIds);
         heads.retainQueries(queryIds);
         failures.applyCatalog(queries, assignedFragments);

@@ -319,7 +319,11 @@ final class ReplicaLifecycle {
     }
 
     private Finished createFinishedState(StopReason reason) {
-        return new Finished(
-                state instanceof Finished ? state.stableState() : loader.createFinalState(getLoggedFrontier()), reason);
+        boolean hasNewProgram = loader.tryReleaseTableRows();
+        if (state instanceof Finished) {
+            return new Finished(
+                    hasNewProgram ? loader.createFinalState(getStableFrontier()) : state.stableState(), reason);
+        }
+        return new Finished(loader.createFinalState(getLoggedFrontier()), reason);
     }
 }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -130,9 +131,10 @@ final class OperatorPipeline implements Pipeline {
             acquireOperators();
             hasAcceptedRows = true;
 
-            Batch rows = batch;
+            Schema tableSchema = graph.tableSchema();
+            Batch rows = tableSchema == null ? batch : PlannedRows.conformRows(batch, tableSchema);
             if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
-                rows = reader.takeRows(batch);
+                rows = reader.takeRows(rows);
                 checkMemoryQuota();
             }
             deliverBatch(rows, graph.consumersByPort().get(port));
@@ -226,13 +228,14 @@ final class OperatorPipeline implements Pipeline {
                         && (canEmitTable || (needsFork && estimateForkBytes() > limitBytes)));
     }
 
-    /** Returns whether the input exceeds a chunk, or could fill the quota with state that shorter steps would release in time. */
+    /** Returns whether the input of a step with output exceeds a chunk, or any input could fill the quota with state that shorter steps would release in time. */
     private boolean isLargeInput(List<PortBatch> input, long from, long limit) {
         long growthBytes = 0;
         for (PortBatch batch : input) {
             growthBytes += graph.stateGrowth().estimateMaxBytes(batch.rows(), from, limit);
         }
-        return PortBatch.estimateTotalBytes(input) > chunkBytes
+        return (PortBatch.estimateTotalBytes(input) > chunkBytes
+                        && graph.stateGrowth().canEmitRows(from, limit))
                 || estimateStateBytes() + growthBytes > graph.memoryQuotaBytes();
     }
 

@@ -10,6 +10,8 @@ import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamSpan;
 
@@ -96,9 +98,22 @@ public interface PartitionView {
      *
      * @param isCommitted whether all of {@code span} is committed
      * @param isColumnNeeded the other columns keep their indexes, but have undefined types and values
+     * @param consumer is offered the logged segments that have only streams of {@code span}, on a worker
      */
     CompletableFuture<Supplier<List<StreamRows>>> readStreamsAsynchronously(
-            StreamSpan span, boolean isCommitted, IntPredicate isColumnNeeded);
+            StreamSpan span, boolean isCommitted, IntPredicate isColumnNeeded, SegmentConsumer consumer);
+
+    /** Takes segments in their stored form. */
+    interface SegmentConsumer {
+        SegmentConsumer NONE = (_, _) -> false;
+
+        /**
+         * Returns true if the read must omit the segment, whose rows can extend beyond the read's span.
+         *
+         * @param encodedRows in the form of {@code BatchCodec}. Its array is reused after the call.
+         */
+        boolean tryConsumeSegment(LogEntry.Segment segment, WireReader encodedRows);
+    }
 
     /** Returns the streams whose creation is committed, in log order. */
     List<? extends StreamView> getStreams();

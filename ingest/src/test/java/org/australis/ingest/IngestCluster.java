@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.InMemoryCatalog;
@@ -19,6 +21,7 @@ import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.RegionTopology;
+import org.australis.core.io.Scheduler;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
@@ -81,6 +84,20 @@ final class IngestCluster {
         return listStreamNames(site).stream()
                 .map(name -> new NewStream(name, String.valueOf(site), region, start, paused))
                 .toList();
+    }
+
+    /** Runs one task after another on the loop of {@code process}, which needs a host. Each has some steps of 4 ms. */
+    static void saturateLoop(SimulatedProcess process, IntSupplier stepCountSupplier, BooleanSupplier stopCondition) {
+        Scheduler scheduler = process.getEnvironment().scheduler();
+        scheduler.execute(() -> {
+            for (int count = stepCountSupplier.getAsInt(); count > 0; count--) {
+                process.chargeStep(10_000);
+                scheduler.canRunOnLoop(0);
+            }
+            if (!stopCondition.getAsBoolean()) {
+                saturateLoop(process, stepCountSupplier, stopCondition);
+            }
+        });
     }
 
     /** Creates the streams of a site, and returns a source for it that has not started. */

@@ -6,6 +6,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.ingest.IngestCluster.HOME;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
@@ -139,6 +140,43 @@ class IngestCommitPathTest {
 
         measureCommitNanos();
         probes.forEach(probe -> probe.verify(FRESHNESS_BOUND));
+    }
+
+    /** N816: the queries keep the loops saturated for as long as the backlog leaves a hole in their input. */
+    @ParameterizedTest
+    @CsvSource({"10, 12", "40, 45"})
+    void commitsTheBacklogOfASourceWhileAllLoopsAreSaturated(int maxStepCount, int maxSeconds) {
+        SplittableRandom random = cluster.world.createRandom();
+        listMembers().forEach(member -> member.assignHost(cluster.world.createHost(1)));
+        startSource();
+        cluster.network.isolate(site.endpoint.name());
+        cluster.world.runFor(30 * SECOND);
+        listMembers()
+                .forEach(member -> IngestCluster.saturateLoop(member, () -> random.nextInt(maxStepCount), () -> false));
+        cluster.network.heal();
+        long healTime = cluster.world.getTime();
+
+        String primary = cluster.getMember(0).getName();
+        cluster.world.runUntil(() -> cluster.getCommittedFrontier(primary) > healTime, maxSeconds * SECOND);
+    }
+
+    @Test
+    void primaryReadsAWholeCreditPerPollOnlyFromAFewSources() {
+        startSource();
+        List<TestSite> laterSites = IntStream.rangeClosed(1, 7)
+                .mapToObj(index -> cluster.createSite(index, HOME))
+                .toList();
+        for (TestSite laterSite : laterSites) {
+            laterSite.start();
+            cluster.world.runFor(500 * MILLISECOND);
+        }
+
+        int creditBytes = site.endpoint.capacities().creditBytes();
+        String primary = cluster.getMember(0).getName();
+        assertThat(cluster.network.getReadLimit(primary, site.endpoint.name())).isEqualTo(creditBytes);
+        assertThat(cluster.network.getReadLimit(
+                        primary, laterSites.getLast().endpoint.name()))
+                .isEqualTo(creditBytes / 2);
     }
 
     /** Sends about 1 MB/s and runs until that is steady. */

@@ -18,7 +18,8 @@ public final class ViewReads {
     }
 
     public static CompletableFuture<Supplier<Batch>> readCommittedRows(PartitionView view, long from, long to) {
-        return view.readStreamsAsynchronously(createSpan(view, from, to), true, _ -> true)
+        return view.readStreamsAsynchronously(
+                        createSpan(view, from, to), true, _ -> true, PartitionView.SegmentConsumer.NONE)
                 .thenApply(rows -> () -> concatenateRows(rows.get()));
     }
 

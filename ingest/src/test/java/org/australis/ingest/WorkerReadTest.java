@@ -22,7 +22,11 @@ class WorkerReadTest {
     void selectsStreamsAndTimesWhoseColumnsAreNotNeeded() {
         StreamSpan span = new StreamSpan(BitSet.valueOf(new long[] {0b100}), TestSite.TICK, 4 * TestSite.TICK - 1);
 
-        assertThat(cluster.await(view.readStreamsAsynchronously(span, true, column -> column == 3)).get().stream()
+        assertThat(cluster
+                        .await(view.readStreamsAsynchronously(
+                                span, true, column -> column == 3, PartitionView.SegmentConsumer.NONE))
+                        .get()
+                        .stream()
                         .flatMapToLong(part -> Arrays.stream(
                                 part.rows().getLongs(3), 0, part.rows().rowCount())))
                 .containsExactly(1L, 2L);

@@ -6,7 +6,7 @@ import org.australis.core.time.Timestamps;
 
 /** The events of one connection that wait for spare capacity. The socket is not read while they exceed a small limit. */
 final class BackgroundInbox {
-    private static final int MAX_QUEUED_BYTES = 64 << 10;
+    private static final int MAX_QUEUED_BYTES = 512 << 10;
 
     private final Scheduler scheduler;
     private final Channel channel;

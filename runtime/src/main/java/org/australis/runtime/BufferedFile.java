@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
@@ -173,7 +174,7 @@ final class BufferedFile implements Storage.File {
 
     /** See {@link Storage#prepareRead}. Returns null if the file does not have its path on disk yet, or lacks the range. */
     @Nullable
-    Supplier<byte[]> tryPrepareRead(long position, int length) {
+    Supplier<byte[]> tryPrepareRead(long position, int length, IntFunction<byte[]> allocator) {
         if (queue.getCompletedOffset() < pathOffset || position + length > size) {
             return null;
         }
@@ -186,7 +187,7 @@ final class BufferedFile implements Storage.File {
         }
         Path absolutePath = context.root().resolve(path);
         return () -> {
-            byte[] bytes = bufferedBytes == null ? new byte[length] : bufferedBytes;
+            byte[] bytes = bufferedBytes == null ? allocator.apply(length) : bufferedBytes;
             for (Span gap : gaps.toList()) {
                 readByPath(
                         absolutePath, gap.from(), bytes, (int) (gap.from() - position), (int) (gap.to() - gap.from()));

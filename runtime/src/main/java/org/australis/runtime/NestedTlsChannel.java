@@ -1,10 +1,10 @@
 package org.australis.runtime;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.util.function.Consumer;
 import org.australis.core.io.Transport;
@@ -42,7 +42,7 @@ final class NestedTlsChannel extends ChannelInboundHandlerAdapter implements Tra
         tlsHandler = nodeName == null ? tls.createAcceptorHandler(channel) : tls.createDialerHandler(channel);
         // Nothing drives the timers of the channel. The session layer limits the handshake.
         tlsHandler.setHandshakeTimeoutMillis(0);
-        channel.pipeline().addLast(tlsHandler, decoder, this);
+        channel.pipeline().addLast(tlsHandler, this);
     }
 
     @Override
@@ -54,7 +54,8 @@ final class NestedTlsChannel extends ChannelInboundHandlerAdapter implements Tra
     @Override
     public void send(byte[] frame) {
         if (state == State.OPEN) {
-            channel.writeAndFlush(FrameDecoder.encodeFrame(channel.alloc(), frame), channel.voidPromise());
+            channel.writeAndFlush(
+                    FrameDecoder.allocateFrame(channel.alloc(), frame.length).writeBytes(frame), channel.voidPromise());
             sendCiphertext();
         }
     }
@@ -80,9 +81,16 @@ final class NestedTlsChannel extends ChannelInboundHandlerAdapter implements Tra
             finishHandshake(receiver);
         }
         for (ByteBuf buffer; state == State.OPEN && (buffer = channel.readInbound()) != null; ) {
-            byte[] plaintext = ByteBufUtil.getBytes(buffer);
-            buffer.release();
-            receiver.onFrame(plaintext);
+            decoder.addBuffer(buffer);
+        }
+        try {
+            for (int length; (length = decoder.findFrameLength()) != FrameDecoder.INCOMPLETE; ) {
+                byte[] plaintext = new byte[length];
+                decoder.readFrame(plaintext);
+                receiver.onFrame(plaintext);
+            }
+        } catch (TooLongFrameException exception) {
+            closeAndNotify(receiver::onClose, TcpConnection.describeError(exception));
         }
     }
 
@@ -96,6 +104,7 @@ final class NestedTlsChannel extends ChannelInboundHandlerAdapter implements Tra
         if (state != State.CLOSED) {
             state = State.CLOSED;
             channel.close();
+            decoder.releaseBuffers();
             channel.releaseInbound();
             channel.releaseOutbound();
             carrier.close();

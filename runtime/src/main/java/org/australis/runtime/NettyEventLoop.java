@@ -3,6 +3,9 @@ package org.australis.runtime;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +18,7 @@ import org.australis.core.io.Clock;
 import org.australis.core.io.FatalErrors;
 import org.australis.core.io.RepeatingTimer;
 import org.australis.core.io.Scheduler;
+import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,6 +74,8 @@ final class NettyEventLoop implements Scheduler {
     private final OrderedTasks urgentTimers = new OrderedTasks();
     private final OrderedTasks backgroundTasks = new OrderedTasks();
 
+    private final Set<Runnable> shutdownTasks = new HashSet<>();
+    private byte[] frameBuffer = new byte[0];
     private long lastBackgroundNanos;
     private long nextWakeUpNanos;
     private long coalescingResumeNanos;
@@ -157,6 +163,19 @@ final class NettyEventLoop implements Scheduler {
             failureNotice.completeExceptionally(error);
         }
         stop();
+    }
+
+    /** Returns the tasks that free direct memory if the loop ends. The caller may modify the set. */
+    Set<Runnable> getShutdownTasks() {
+        return shutdownTasks;
+    }
+
+    /** Returns the array of at least {@code minLength} bytes in which all connections deliver their frames. */
+    byte[] getFrameBuffer(int minLength) {
+        if (frameBuffer.length < minLength) {
+            frameBuffer = new byte[Math.max(minLength, Math.min(2 * frameBuffer.length, Transport.MAX_FRAME_BYTES))];
+        }
+        return frameBuffer;
     }
 
     void queueNetworkEvent(Runnable event) {
@@ -439,5 +458,6 @@ final class NettyEventLoop implements Scheduler {
         while (!ioLoop.isTerminated()) {
             ioLoop.runNow();
         }
+        List.copyOf(shutdownTasks).forEach(Runnable::run);
     }
 }

@@ -1,19 +1,19 @@
 package org.australis.runtime;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.Future;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,6 +21,7 @@ import javax.net.ssl.SSLException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.runtime.security.TlsContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,15 +29,21 @@ import org.slf4j.LoggerFactory;
 
 /** A TCP connection whose frames are a big-endian int32 length and that many bytes. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write or close to exceptionCaught.
-final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implements Transport.Connection {
+final class TcpConnection extends ChannelInboundHandlerAdapter implements Transport.Connection {
     private static final Logger LOGGER = LoggerFactory.getLogger(TcpConnection.class);
-    private static final int BULK_FRAME_BYTES = 256 << 10;
     /** How long a closed connection may keep sending its queued frames. */
     private static final long LINGER_NANOS = 5 * Timestamps.SECOND;
 
     private final NettyEventLoop loop;
     private final Runnable flushTask = this::flush;
     private final FrameDecoder decoder = new FrameDecoder();
+    private final DirectFrames retainedFrames = new DirectFrames();
+
+    /** What has been read, and waits for its event. */
+    private final ArrayDeque<ByteBuf> unreadBuffers = new ArrayDeque<>();
+
+    private final Runnable shutdownTask = this::releaseInput;
+    private final Runnable readTask = this::deliverNextBuffer;
     private String certifiedName = "";
     private @Nullable Channel channel;
     private @Nullable BackgroundInbox backgroundInbox;
@@ -45,6 +52,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
     private boolean connected;
     private boolean flushQueued;
+
+    /** Whether the loop has {@link #shutdownTask}. */
+    private boolean isRegistered;
 
     TcpConnection(NettyEventLoop loop) {
         this.loop = loop;
@@ -61,7 +71,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
     void attach(Channel newChannel) {
         channel = newChannel;
-        newChannel.pipeline().addLast(decoder, this);
+        newChannel.pipeline().addLast(this);
     }
 
     boolean isAbandoned() {
@@ -142,26 +152,28 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         if (error instanceof OutOfMemoryError || error.getCause() instanceof OutOfMemoryError) {
             loop.fail(error);
         }
-        if (error instanceof TooLongFrameException && channel != null) {
-            LOGGER.warn("Closing the connection of {}: {}", channel.remoteAddress(), error.getMessage());
-        }
         reportClose(describeError(error));
     }
 
     @Override
     public void send(byte[] frame) {
-        if (frame.length > Transport.MAX_FRAME_BYTES) {
-            throw new IllegalArgumentException(
-                    "a frame of " + frame.length + " bytes exceeds the limit of " + Transport.MAX_FRAME_BYTES);
+        ByteBuf buffer = allocateFrame(frame.length);
+        if (buffer != null) {
+            writeFrame(buffer.writeBytes(frame));
         }
-        if (!connected || channel == null || !channel.isActive()) {
-            return;
+    }
+
+    @Override
+    public Transport.RetainedFrame sendAndRetain(ChunkedBytes frame) {
+        ByteBuf buffer = allocateFrame(frame.getSize());
+        if (buffer == null) {
+            return frame.toByteArray()::clone;
         }
-        channel.write(FrameDecoder.encodeFrame(channel.alloc(), frame), channel.voidPromise());
-        if (!flushQueued) {
-            flushQueued = true;
-            loop.queueFlush(flushTask);
-        }
+        frame.forEachChunk(buffer::writeBytes);
+        Transport.RetainedFrame retainedFrame = retainedFrames.retainFrame(buffer);
+        // TLS would append later frames to a buffer that has spare capacity.
+        writeFrame(buffer.slice());
+        return retainedFrame;
     }
 
     @Override
@@ -186,6 +198,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         boolean wasConnected = connected;
         handler = null;
         connected = false;
+        releaseInput();
         if (channel == null) {
             return;
         }
@@ -199,16 +212,22 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
-        byte[] frame = ByteBufUtil.getBytes(buffer);
-        if (frame.length >= BULK_FRAME_BYTES) {
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf buffer = (ByteBuf) message;
+        if (!isRegistered) {
+            isRegistered = true;
+            loop.getShutdownTasks().add(shutdownTask);
+        }
+        if (buffer.readableBytes() >= TcpTransport.MAX_READ_BYTES) {
             loop.suspendCoalescing();
         }
-        queueEvent(frame.length, () -> deliverFrame(frame));
+        unreadBuffers.add(buffer);
+        queueEvent(buffer.readableBytes(), readTask);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        retainedFrames.moveToHeap();
         reportClose("the peer closed the connection");
     }
 
@@ -217,14 +236,54 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         reportFailure(error);
     }
 
+    /** Returns null if the connection cannot send. */
+    private @Nullable ByteBuf allocateFrame(int length) {
+        if (length > Transport.MAX_FRAME_BYTES) {
+            throw new IllegalArgumentException(
+                    "a frame of " + length + " bytes exceeds the limit of " + Transport.MAX_FRAME_BYTES);
+        }
+        return connected && channel != null && channel.isActive()
+                ? FrameDecoder.allocateFrame(channel.alloc(), length)
+                : null;
+    }
+
+    private void writeFrame(ByteBuf buffer) {
+        Objects.requireNonNull(channel).write(buffer, channel.voidPromise());
+        if (!flushQueued) {
+            flushQueued = true;
+            loop.queueFlush(flushTask);
+        }
+    }
+
+    private void releaseInput() {
+        decoder.releaseBuffers();
+        unreadBuffers.forEach(ByteBuf::release);
+        unreadBuffers.clear();
+        isRegistered = false;
+        loop.getShutdownTasks().remove(shutdownTask);
+    }
+
     /** Anyone can send a frame, so one that its handler cannot process ends the connection and not the process. */
-    private void deliverFrame(byte[] frame) {
+    private void deliverNextBuffer() {
         Transport.Handler receiver = handler;
         if (receiver == null) {
+            releaseInput();
             return;
         }
+        decoder.addBuffer(unreadBuffers.remove());
         try {
-            receiver.onFrame(frame);
+            for (int length; (length = decoder.findFrameLength()) != FrameDecoder.INCOMPLETE; ) {
+                byte[] frame = loop.getFrameBuffer(length);
+                decoder.readFrame(frame);
+                receiver.onBorrowedFrame(frame, length);
+            }
+        } catch (TooLongFrameException error) {
+            LOGGER.warn(
+                    "Closing the connection of {}: {}",
+                    Objects.requireNonNull(channel).remoteAddress(),
+                    error.getMessage());
+            close();
+            receiver.onClose(describeError(error));
         } catch (RuntimeException | StackOverflowError error) {
             LOGGER.warn("Closing a connection after its handler failed", error);
             if (handler != null) {
@@ -235,19 +294,20 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
 
     private void queueEvent(int byteCount, Runnable event) {
-        // Passing through the network events keeps the order of the frames that arrived with the handshake.
-        loop.queueNetworkEvent(() -> {
-            if (backgroundInbox == null) {
-                event.run();
-            } else {
-                backgroundInbox.queueEvent(event, byteCount);
-            }
-        });
+        if (backgroundInbox == null) {
+            loop.queueNetworkEvent(event);
+        } else if (byteCount > 0) {
+            backgroundInbox.queueEvent(event, byteCount);
+        } else {
+            // A close must also follow the buffers that arrived with the handshake.
+            BackgroundInbox inbox = backgroundInbox;
+            loop.queueNetworkEvent(() -> inbox.queueEvent(event, 0));
+        }
     }
 
     private Future<Channel> startTls(TlsContext tls, SslHandler tlsHandler) {
         ChannelPipeline pipeline = Objects.requireNonNull(channel).pipeline();
-        pipeline.addBefore(pipeline.context(decoder).name(), "tls", tlsHandler);
+        pipeline.addBefore(pipeline.context(this).name(), "tls", tlsHandler);
         return tlsHandler
                 .handshakeFuture()
                 .addListener(

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,6 +34,8 @@ final class TcpTransport implements Transport {
     static final int MAX_READ_BYTES = 64 << 10;
 
     private static final int MAX_READS_PER_POLL = 4;
+
+    private static final int MAX_ACCEPTS_PER_POLL = 256;
 
     private static final int MAX_INBOUND_CONNECTION_COUNT = 8192;
 
@@ -157,8 +160,14 @@ final class TcpTransport implements Transport {
                 .group(loop.getIoLoop())
                 .channel(NettyTransports.getServerSocketChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                // With epoll, the default accepts one connection per poll, and a busy loop polls rarely.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
                 .childHandler(createInitializer(channel -> {
-                    // A poll accepts only one connection, so pauses between polls would limit their rate.
+                    // A handshake takes several polls.
                     loop.suspendCoalescing();
                     if (!limiter.tryAdmit(channel)) {
                         return;

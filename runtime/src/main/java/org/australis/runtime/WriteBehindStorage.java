@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.australis.core.AustralisException;
@@ -39,6 +41,7 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
     private final WriteQueue queue;
     private final FileStorage fileStorage;
     private final BufferedFile.Context context;
+    private final ExecutorService evictionPool;
 
     /** Lists the existing files. {@code diskDecorator} lets a test delay or fail the writer's calls. */
     WriteBehindStorage(
@@ -49,6 +52,7 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
             Limits limits,
             UnaryOperator<Storage> diskDecorator) {
         queue = new WriteQueue(name, clock, loop.failureHandler());
+        evictionPool = ThreadPools.createPool(name + "-eviction", 1);
         fileStorage = new FileStorage(root, queue.getStorageThread(), name);
         context = new BufferedFile.Context(
                 fileStorage.resolve(""),
@@ -146,11 +150,12 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Supplier<byte[]>> prepareRead(String path, long position, int length) {
+    public CompletableFuture<Supplier<byte[]>> prepareRead(
+            String path, long position, int length, IntFunction<byte[]> allocator) {
         BufferedFile file = tree.findFile(normalizePath(path));
-        Supplier<byte[]> reader = file == null ? null : file.tryPrepareRead(position, length);
+        Supplier<byte[]> reader = file == null ? null : file.tryPrepareRead(position, length, allocator);
         return reader == null
-                ? Storage.super.prepareRead(path, position, length)
+                ? Storage.super.prepareRead(path, position, length, allocator)
                 : CompletableFuture.completedFuture(reader);
     }
 
@@ -163,10 +168,22 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
         }
     }
 
+    @Override
+    public void evictCachedBytes(String path, long length) {
+        Path absolutePath = fileStorage.resolve(path);
+        evictionPool.execute(() -> PageCache.evictPages(absolutePath, length));
+    }
+
     /** The last quarter of the queue is for the writes that cannot be omitted. */
     @Override
     public boolean isCongested() {
         return queue.getSubmittedOffset() - queue.getCompletedOffset() > context.maxQueuedBytes() / 4 * 3;
+    }
+
+    @Override
+    public void awaitWrites(Runnable callback) {
+        queue.submit(0, () -> context.loop().execute(callback));
+        queue.wakeWriter();
     }
 
     @Override
@@ -214,6 +231,7 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
         tree.findFiles("").values().forEach(BufferedFile::closeReadChannel);
         queue.close();
         fileStorage.close();
+        evictionPool.close();
     }
 
     private boolean canRename(String source, String target) {

@@ -3,7 +3,10 @@ package org.australis.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import org.australis.core.io.Transport;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,16 @@ class ConnectionLimitsTest {
     private static EmbeddedChannel createChannel() {
         FrameDecoder decoder = new FrameDecoder();
         decoder.limitFirstFrame(8);
-        return new EmbeddedChannel(decoder);
+        return new EmbeddedChannel(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object buffer) {
+                decoder.addBuffer((ByteBuf) buffer);
+                while (decoder.findFrameLength() != FrameDecoder.INCOMPLETE) {
+                    byte[] frame = new byte[decoder.findFrameLength()];
+                    decoder.readFrame(frame);
+                    context.fireChannelRead(frame);
+                }
+            }
+        });
     }
 }

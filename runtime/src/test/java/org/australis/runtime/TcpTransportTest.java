@@ -2,6 +2,7 @@ package org.australis.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,15 +14,28 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Transport;
+import org.australis.core.wire.WireReader;
 import org.australis.testkit.LoopbackPorts;
+import org.australis.transport.Endpoint;
+import org.australis.transport.Endpoints;
+import org.australis.transport.session.Service;
+import org.australis.transport.session.Session;
+import org.australis.transport.session.SessionHandler;
+import org.australis.transport.session.TrafficClass;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -120,6 +134,72 @@ class TcpTransportTest {
             assertThat((byte[]) serverEvents.take()).hasSize(5000 * index);
         }
         assertThat(serverEvents.take()).asString().startsWith("closed");
+    }
+
+    @Test
+    void onePollAcceptsAllWaitingConnections() throws Exception {
+        int connectionCount = 30;
+        ProcessEnvironment node = startNode("server", Map.of());
+        BlockingQueue<Integer> acceptTurns = new LinkedBlockingQueue<>();
+        AtomicInteger turnCount = new AtomicInteger();
+        List<Socket> sockets = new ArrayList<>();
+        node.compute(() -> {
+                    node.getEnvironment().transport().listen(_ -> {
+                        acceptTurns.add(turnCount.get());
+                        return new RecordingHandler(serverEvents, null);
+                    });
+                    node.getEnvironment().scheduler().scheduleRepeatedly(1, turnCount::incrementAndGet);
+                    for (int index = 0; index < connectionCount; index++) {
+                        sockets.add(assertDoesNotThrow(() -> new Socket(LOOPBACK, ports.getFirst())));
+                    }
+                    return true;
+                })
+                .join();
+
+        Set<Integer> distinctTurns = new HashSet<>();
+        for (Socket socket : sockets) {
+            distinctTurns.add(acceptTurns.take());
+            socket.close();
+        }
+        assertThat(distinctTurns).hasSizeLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void busyNodeReadsMoreOfALiveLinkPerPollThanOfAnUnknownConnection() throws Exception {
+        int messageBytes = 4 << 10;
+        int messageCount = 2000;
+        BlockingQueue<Integer> messageTurns = new LinkedBlockingQueue<>();
+        AtomicInteger turnCount = new AtomicInteger();
+        startEndpoint(
+                "server",
+                server -> server.messenger().listen(Service.FEED, _ -> (session, _) -> {
+                    for (int index = 0; index < messageCount; index++) {
+                        session.send(writer -> writer.writeBytes(new byte[messageBytes]));
+                    }
+                }));
+        startEndpoint("far", reader -> {
+            reader.scheduler().scheduleRepeatedly(1, () -> {
+                turnCount.incrementAndGet();
+                assertDoesNotThrow(() -> Thread.sleep(30));
+            });
+            reader.messenger().connect("server", Service.FEED, TrafficClass.LIVE, new SessionHandler() {
+                @Override
+                public void onOpen(Session session) {
+                    session.send(writer -> writer.writeByte(0));
+                }
+
+                @Override
+                public void onMessage(Session session, WireReader message) {
+                    messageTurns.add(turnCount.get());
+                }
+            });
+        });
+
+        Map<Integer, Integer> byteCountsByTurn = new HashMap<>();
+        for (int index = 0; index < messageCount; index++) {
+            byteCountsByTurn.merge(messageTurns.take(), messageBytes, Integer::sum);
+        }
+        assertThat(Collections.max(byteCountsByTurn.values())).isGreaterThan(400 << 10);
     }
 
     @Test
@@ -222,6 +302,16 @@ class TcpTransportTest {
                 ProcessEnvironment.startNode(createConfig(socksPorts), name, directory.resolve(name));
         processes.add(process);
         return process;
+    }
+
+    private void startEndpoint(String name, Consumer<Endpoint> initializer) {
+        ProcessEnvironment node = startNode(name, Map.of());
+        node.compute(() -> {
+                    initializer.accept(
+                            Endpoints.createNode(name, createConfig(Map.of()), node.getEnvironment(), "token", ""));
+                    return true;
+                })
+                .join();
     }
 
     private void startEchoNode(Map<String, Integer> socksPorts) {

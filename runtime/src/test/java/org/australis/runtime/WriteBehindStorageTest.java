@@ -200,12 +200,32 @@ class WriteBehindStorageTest {
         file.append(bytes, 10_000, 10_000);
         file.append(bytes, 20_000, 10_000);
 
-        assertThat(storage.prepareRead("old", 100, 900).resultNow().get())
+        assertThat(storage.prepareRead("old", 100, 900, byte[]::new).resultNow().get())
                 .isEqualTo(Arrays.copyOfRange(bytes, 100, 1000));
-        assertThat(storage.prepareRead("old", 0, 30_000).resultNow().get()).isEqualTo(bytes);
+        assertThat(storage.prepareRead("old", 0, 30_000, byte[]::new)
+                        .resultNow()
+                        .get())
+                .isEqualTo(bytes);
         disk.resume();
         awaitSync(file);
         assertThat(root.resolve("old")).hasBinaryContent(bytes);
+    }
+
+    @Test
+    void awaitWritesCallsBackAfterTheEarlierWrites() throws Exception {
+        byte[] bytes = createBytes(30_000);
+        disk.stall();
+        storage.open("new").append(bytes, 0, bytes.length);
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        storage.awaitWrites(() -> completion.complete(null));
+
+        assertThat(tasks.poll(50, TimeUnit.MILLISECONDS)).isNull();
+        assertThat(completion).isNotDone();
+        disk.resume();
+        tasks.take().run();
+
+        assertThat(completion).isDone();
+        assertThat(root.resolve("new")).hasBinaryContent(bytes);
     }
 
     @Test

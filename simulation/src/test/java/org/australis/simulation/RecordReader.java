@@ -31,7 +31,7 @@ final class RecordReader implements QueryListener {
     private int tentativeEventCount;
     private List<MissingInput> lastLabel = List.of();
     private @Nullable AustralisException error;
-    private FeedState state = FeedState.STABLE;
+    private final List<FeedState> states = new ArrayList<>();
 
     /** Subscribes in a new process of region r1. */
     RecordReader(Simulation simulation, String query, long requestedFrom) {
@@ -76,12 +76,17 @@ final class RecordReader implements QueryListener {
         } else if (event instanceof QueryEvent.Undo undo) {
             tentativeRows.removeIf(row -> row.time() >= undo.from() && row.time() < undo.to());
         } else if (event instanceof QueryEvent.Status status) {
-            state = status.state();
+            states.add(status.state());
         }
     }
 
     FeedState getState() {
-        return state;
+        return states.isEmpty() ? FeedState.STABLE : states.getLast();
+    }
+
+    /** Returns the state of each status event. */
+    List<FeedState> listStates() {
+        return states;
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
 import org.australis.dataflow.step.WorkMeter;
@@ -53,6 +54,16 @@ class ReplayJobTest {
         simulation.verify();
     }
 
+    @Test
+    void jobsDoNotWaitForBusyPrimaries() {
+        for (PartitionEntry partition : simulation.getCluster().getCatalog().list(PartitionEntry.KIND)) {
+            world.getProcess(partition.members().getFirst()).setWorkerSlowdown(10_000);
+        }
+        simulation.getNetwork().heal();
+
+        assertThat(world.tryRunUntil(this::isCorrected, 2 * SECOND)).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void jobOfAFailedWorkerIsRepeated(boolean isPaused) {
@@ -69,6 +80,36 @@ class ReplayJobTest {
 
         assertThat(world.tryRunUntil(this::isCorrected, 20 * SECOND)).isTrue();
         simulation.verify();
+    }
+
+    @Test
+    void peerCompletesTheCorrectionOfAKilledOwner() {
+        List<WorkMeter.Step> jobSteps = new ArrayList<>();
+        List<String> owners = new ArrayList<>();
+        for (ClusterConfig.Node node : simulation.getCluster().getConfig().nodes()) {
+            simulation.getCluster().getNode(node.name()).setStepListener(step -> {
+                if (step.purpose() == WorkMeter.Purpose.RECOMPUTATION) {
+                    jobSteps.add(step);
+                } else if (jobSteps.stream().anyMatch(jobStep -> consumesJobOutput(step, jobStep))) {
+                    owners.add(node.name());
+                }
+            });
+        }
+        simulation.getNetwork().heal();
+        world.runUntil(() -> owners.size() > 3, 20 * SECOND);
+        assertThat(isCorrected()).isFalse();
+
+        world.getProcess(owners.getLast()).kill();
+
+        assertThat(world.tryRunUntil(this::isCorrected, 20 * SECOND)).isTrue();
+        simulation.verify();
+    }
+
+    private static boolean consumesJobOutput(WorkMeter.Step step, WorkMeter.Step jobStep) {
+        return step.purpose() == WorkMeter.Purpose.STABLE
+                && jobStep.program().equals(step.program() + "/job")
+                && step.outputFrom() < jobStep.outputTo()
+                && jobStep.outputFrom() < step.outputTo();
     }
 
     private boolean isCorrected() {

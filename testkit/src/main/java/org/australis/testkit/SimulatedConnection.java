@@ -24,6 +24,7 @@ final class SimulatedConnection implements Transport.Connection {
     private boolean closed;
     private boolean deliversInBackground;
     private long transmissionEndTime;
+    private long acceptTime;
     private long stallTime;
     private int backgroundEventCount;
 
@@ -62,6 +63,14 @@ final class SimulatedConnection implements Transport.Connection {
     }
 
     @Override
+    public void raiseReadLimit(int byteCount) {
+        network.recordReadLimit(
+                transport.getProcess().getName(),
+                getPeer().transport.getProcess().getName(),
+                byteCount);
+    }
+
+    @Override
     public boolean hasUndeliveredFrames() {
         return backgroundEventCount > 0 || (getReadDelayNanos() > 0 && peer != null && !peer.packets.isEmpty());
     }
@@ -88,6 +97,8 @@ final class SimulatedConnection implements Transport.Connection {
     void accept(SimulatedConnection dialer) {
         peer = dialer;
         dialer.peer = this;
+        acceptTime =
+                events.getTime() + network.getAcceptDelay(transport.getProcess().getName());
         established = true;
         enqueue(false, dialer::notifyConnect);
     }
@@ -151,7 +162,7 @@ final class SimulatedConnection implements Transport.Connection {
     }
 
     private void enqueue(boolean closing, Runnable delivery) {
-        long arrivalTime = Math.max(transmissionEndTime, events.getTime())
+        long arrivalTime = Math.max(Math.max(transmissionEndTime, getPeer().acceptTime), events.getTime())
                 + drawDelay()
                 + getPeer().getReadDelayNanos();
         if (packets.isEmpty()) {

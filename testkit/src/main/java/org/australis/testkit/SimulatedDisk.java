@@ -34,6 +34,8 @@ public final class SimulatedDisk {
     private final ReadCache readCache = new ReadCache();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long maxSyncNanos = 2 * Timestamps.MILLISECOND;
+    private long writeQueueNanos;
+    private long evictedByteCount;
     private long lastCompletionTime;
     private int powerLossCount;
     private boolean corrupted;
@@ -91,6 +93,16 @@ public final class SimulatedDisk {
     /** Sets the result of {@link Storage#isCongested}. */
     public void setCongested(boolean isCongested) {
         congested = isCongested;
+    }
+
+    /** Sets the delay of {@link Storage#awaitWrites}, which is initially 0. */
+    public void setWriteQueueDelay(long nanos) {
+        writeQueueNanos = nanos;
+    }
+
+    /** Returns the total length of the calls of {@link Storage#evictCachedBytes}, which have no other effect. */
+    public long getEvictedByteCount() {
+        return evictedByteCount;
     }
 
     public boolean isHung() {
@@ -311,6 +323,20 @@ public final class SimulatedDisk {
         @Override
         public boolean isCongested() {
             return congested;
+        }
+
+        @Override
+        public void awaitWrites(Runnable callback) {
+            if (writeQueueNanos == 0) {
+                callback.run();
+            } else {
+                scheduler.schedule(writeQueueNanos, callback);
+            }
+        }
+
+        @Override
+        public void evictCachedBytes(String path, long length) {
+            evictedByteCount += length;
         }
 
         @Override

@@ -26,6 +26,8 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final Map<List<String>, Long> roundTrips = new HashMap<>();
     private final Map<String, Long> extraDelays = new HashMap<>();
+    private final Map<String, Long> acceptDelays = new HashMap<>();
+    private final Map<List<String>, Integer> readLimitsByProcessPair = new HashMap<>();
     private final List<Split> splits = new ArrayList<>();
     private final List<SimulatedConnection> stalledConnections = new ArrayList<>();
     private long localRoundTripNanos = Timestamps.MILLISECOND / 2;
@@ -76,6 +78,15 @@ public final class SimulatedNetwork {
     /** Adds a delay to all that one process sends. 0 removes it. */
     public void setExtraDelay(String processName, long nanos) {
         extraDelays.put(processName, nanos);
+    }
+
+    /** Makes a process read each later connection only {@code nanos} after its kernel has established it. */
+    public void setAcceptDelay(String processName, long nanos) {
+        acceptDelays.put(processName, nanos);
+    }
+
+    long getAcceptDelay(String processName) {
+        return acceptDelays.getOrDefault(processName, 0L);
     }
 
     public long getExtraDelay(String processName) {
@@ -198,5 +209,14 @@ public final class SimulatedNetwork {
 
     private static boolean matches(Collection<String> selectors, SimulatedProcess process) {
         return selectors.contains(process.getName()) || selectors.contains(process.getRegion());
+    }
+
+    /** Returns the largest limit that {@code readerName} has set for a poll of {@code senderName}, or 0. It has no effect here. */
+    public int getReadLimit(String readerName, String senderName) {
+        return readLimitsByProcessPair.getOrDefault(List.of(readerName, senderName), 0);
+    }
+
+    void recordReadLimit(String readerName, String senderName, int byteCount) {
+        readLimitsByProcessPair.merge(List.of(readerName, senderName), byteCount, Math::max);
     }
 }

@@ -1,7 +1,10 @@
 package org.australis.catalog.raft;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.CatalogProtocol;
 import org.australis.catalog.CatalogProtocol.SubmitRequest;
@@ -46,7 +49,9 @@ final class CatalogServer {
     private @Nullable RaftReplica replica;
 
     private boolean publicationScheduled;
-    private int restoreAppendedTerm;
+
+    /** The term in which each transaction of {@link #restores} was last appended, by request id. */
+    private final Map<Long, Integer> holdTerms = new HashMap<>();
 
     CatalogServer(Endpoint endpoint, DurableRaftStore store, VoterRestores restores) {
         this.restores = restores;
@@ -79,7 +84,10 @@ final class CatalogServer {
         publishState();
         if (replica != null) {
             if (restores.hasUnresolvedRestore()) {
-                recordRestore(replica);
+                appendHold(replica, restores.getRestoreTransaction(), restores::resolveRestores);
+            }
+            if (restores.hasUnresolvedReboot()) {
+                appendHold(replica, restores.getRebootTransaction(), restores::resolveReboot);
             }
             for (PendingRequest pending : List.copyOf(pendingRequests)) {
                 advanceRequest(replica, pending);
@@ -88,13 +96,11 @@ final class CatalogServer {
     }
 
     /** The entry precedes every request of the term, so each partition that is created after the restore follows it. */
-    private void recordRestore(RaftReplica currentReplica) {
-        TransactionPart part = restores.getEntryTransaction();
+    private void appendHold(RaftReplica currentReplica, TransactionPart part, Runnable commitCallback) {
         int term = currentReplica.getNode().getTerm().getTerm();
         if (currentReplica.getStateMachine().findOutcome(part.computeRequestId()) != null) {
-            store.runWhenDurable(restores::resolveRestores);
-        } else if (currentReplica.isLeader() && restoreAppendedTerm != term) {
-            restoreAppendedTerm = term;
+            store.runWhenDurable(commitCallback);
+        } else if (currentReplica.isLeader() && !Objects.equals(holdTerms.put(part.computeRequestId(), term), term)) {
             replicatePart(currentReplica, part, term);
         }
     }

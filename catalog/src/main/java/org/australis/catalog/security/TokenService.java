@@ -71,7 +71,7 @@ public final class TokenService {
     private void applyCatalog(CatalogSnapshot snapshot) {
         if (snapshot.getVersion() > 0) {
             endpoint.authenticator()
-                    .setTokens(snapshot.getVersion(), readEntry(snapshot).tokens(), catalog.describeRestoreHold());
+                    .setTokens(snapshot.getVersion(), readEntry(snapshot).tokens(), catalog.describeTokenHold());
         }
     }
 
@@ -88,6 +88,10 @@ public final class TokenService {
                     Transaction transaction = Transaction.create();
                     transaction.requireUnchanged(snapshot, TokensEntry.KIND, TokensEntry.NAME);
                     transaction.put(TokensEntry.KIND, TokensEntry.NAME, change.apply(readEntry(snapshot)));
+                    if (!RebootHoldEntry.hasNonAdminToken(snapshot)) {
+                        // A token that is created after the reboot has no lost revocation.
+                        transaction.delete(RebootHoldEntry.KIND, RebootHoldEntry.NAME);
+                    }
                     return caller.check().requireWaiting().thenCompose(_ -> catalog.commitTransaction(transaction));
                 })
                 .thenCompose(applied -> applied

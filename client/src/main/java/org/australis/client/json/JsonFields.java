@@ -29,6 +29,9 @@ final class JsonFields {
             if (!input.sites().isEmpty()) {
                 generator.writeObjectField("sites", input.sites());
             }
+            if (input.includesUnknownSites()) {
+                generator.writeBooleanField("unknown_sites", true);
+            }
             writeUnlessEmpty(generator, "table", input.table());
             writeUnlessEmpty(generator, "fragment", input.fragment());
             writeTimestamp(generator, "since", input.since());

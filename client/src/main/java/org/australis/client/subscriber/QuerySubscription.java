@@ -473,8 +473,7 @@ public final class QuerySubscription {
             long frontier = feed.getStableFrontier();
             statusTracker.recordBacklog(
                     stallDetector.checkBehind(
-                                    () -> live.isProducerBehind() || live.hasStableBacklog(),
-                                    description.maxDelayNanos())
+                                    live.isProducerBehind(), live::hasStableBacklog, description.maxDelayNanos())
                             ? describeOutput(description, MissingInput.Cause.BACKLOG, frontier)
                             : null);
             statusTracker.recordStallCause(stallDetector.updateStallCause(

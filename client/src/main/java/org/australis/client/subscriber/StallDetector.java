@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.exchange.LiveBroadcaster;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
@@ -16,11 +17,19 @@ import org.australis.protocol.feed.MissingInput;
  * which the newest input was sent, covers the replicas that cannot report. No wall clock is read.
  */
 final class StallDetector {
+    /** A replica also reports a backlog during the first step after idle input, which ends within this many polls. */
+    private static final int MIN_BACKLOG_POLL_COUNT = 4;
+
+    /** Healthy output is younger than this, whatever the {@code max_delay}. */
+    private static final long MIN_DELAYED_AGE_NANOS = 1500 * Timestamps.MILLISECOND;
+
     private final Clock clock;
     private final long pollPeriodNanos;
     private long startNanos;
     /** When the replicas last had no output that was due, while no origin is known. */
     private long lastIdleNanos;
+
+    private long lastProducerCurrentNanos;
 
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
 
@@ -29,7 +38,7 @@ final class StallDetector {
     private long outputEnd = Timestamps.BEGINNING;
     /** The newest origin of a segment that has extended the output. A later version of a span can have a newer one. */
     private long outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
-    /** When a segment without a recent origin last extended the output, or new input was reported too late. */
+    /** When a segment without a recent origin last extended the output, or new input was reported with a long delay. */
     private long lastBacklogNanos = Long.MIN_VALUE;
 
     private long deliveredOriginNanos = OriginTimeline.NO_ORIGIN;
@@ -40,6 +49,7 @@ final class StallDetector {
         this.pollPeriodNanos = pollPeriodNanos;
         startNanos = clock.monotonicNanos();
         lastIdleNanos = startNanos;
+        lastProducerCurrentNanos = startNanos;
     }
 
     /** Starts the timeout again, because the subscription has not been reading, or turns to other replicas. */
@@ -56,8 +66,11 @@ final class StallDetector {
         if (segment.to() > outputEnd) {
             outputEnd = segment.to();
             outputEndOriginNanos = Math.max(outputEndOriginNanos, originNanos);
-            if (originNanos < findOverdueNanos(maxDelayNanos)
-                    && (segment.isStable() || (originNanos != OriginTimeline.NO_ORIGIN && stallCause.isEmpty()))) {
+            if (segment.isStable()
+                    ? isDelayed(originNanos, maxDelayNanos)
+                    : originNanos < findOverdueNanos(maxDelayNanos)
+                            && originNanos != OriginTimeline.NO_ORIGIN
+                            && stallCause.isEmpty()) {
                 lastBacklogNanos = clock.monotonicNanos();
             }
         }
@@ -76,15 +89,18 @@ final class StallDetector {
         boolean isOverdue = (hasOrigin ? newestOriginNanos : startNanos) < overdueNanos;
         if (receiver.getInputOriginNanos() > inputOriginNanos) {
             inputOriginNanos = receiver.getInputOriginNanos();
-            lastBacklogNanos =
-                    inputOriginNanos < overdueNanos && inputOriginNanos > newestOriginNanos && stallCause.isEmpty()
-                            ? clock.monotonicNanos()
-                            : lastBacklogNanos;
+            // A restarted replica also announces input whose output was delivered, with a slightly later origin.
+            lastBacklogNanos = isDelayed(inputOriginNanos, maxDelayNanos)
+                            && inputOriginNanos > newestOriginNanos + maxDelayNanos / LiveBroadcaster.MIN_LEAD_DIVISOR
+                            && stallCause.isEmpty()
+                    ? clock.monotonicNanos()
+                    : lastBacklogNanos;
         }
         List<MissingInput> report = Objects.requireNonNullElse(receiver.findReportedStall(absenceSupplier), stallCause);
         if (!report.isEmpty()) {
             // A replica that is silent or starting may deliver before any row is late.
-            stallCause = isOverdue || receiver.areAllStalledOnSources() || (!hasOrigin && !stallCause.isEmpty())
+            boolean isInputOverdue = isOverdue && (inputOriginNanos < overdueNanos || receiver.hasResponsiveReplica());
+            stallCause = isInputOverdue || receiver.areAllStalledOnSources() || (!hasOrigin && !stallCause.isEmpty())
                     ? report
                     : List.of();
         } else if (!hasOrigin || !isOverdue || lastBacklogNanos >= overdueNanos || inputOriginNanos >= overdueNanos) {
@@ -96,7 +112,8 @@ final class StallDetector {
     }
 
     /** Returns whether no input of the last {@code maxDelayNanos} has extended the delivered output, although output is due. */
-    boolean checkBehind(BooleanSupplier hasBacklog, long maxDelayNanos) {
+    boolean checkBehind(boolean isProducerBehind, BooleanSupplier hasBacklog, long maxDelayNanos) {
+        lastProducerCurrentNanos = isProducerBehind ? lastProducerCurrentNanos : clock.monotonicNanos();
         long overdueNanos = findOverdueNanos(maxDelayNanos);
         if (newestOriginNanos != OriginTimeline.NO_ORIGIN) {
             return Math.min(outputEndOriginNanos, Math.max(startNanos, deliveredOriginNanos)) < overdueNanos;
@@ -104,7 +121,14 @@ final class StallDetector {
         if (lastBacklogNanos < overdueNanos && !hasBacklog.getAsBoolean()) {
             lastIdleNanos = clock.monotonicNanos();
         }
-        return lastIdleNanos < overdueNanos;
+        return lastIdleNanos < overdueNanos
+                || clock.monotonicNanos() - lastProducerCurrentNanos > MIN_BACKLOG_POLL_COUNT * pollPeriodNanos;
+    }
+
+    /** Returns whether news of {@code originNanos} took so long that the next can be overdue without any fault. */
+    private boolean isDelayed(long originNanos, long maxDelayNanos) {
+        return originNanos
+                < findOverdueNanos(Math.min(maxDelayNanos, Math.max(maxDelayNanos / 2, MIN_DELAYED_AGE_NANOS)));
     }
 
     /** Returns the origin that is {@code maxDelayNanos} old by the next poll. */

@@ -6,7 +6,6 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -72,15 +71,13 @@ final class ByteSpool implements ByteSink {
         this.directory = directory;
         this.messages = messages;
         connections.put(RowChunk.NO_CONNECTION, new Connection());
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-            for (Path file : files) {
-                Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
-                if (name.matches()) {
-                    connections
-                            .computeIfAbsent(Long.parseLong(name.group(1)), _ -> new Connection())
-                            .fileOffsets
-                            .add(Long.parseLong(name.group(2)));
-                }
+        for (Path file : StateFiles.listDirectory(directory)) {
+            Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+            if (name.matches()) {
+                connections
+                        .computeIfAbsent(Long.parseLong(name.group(1)), _ -> new Connection())
+                        .fileOffsets
+                        .add(Long.parseLong(name.group(2)));
             }
         }
         for (Map.Entry<Long, Connection> entry : connections.entrySet()) {

@@ -9,17 +9,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.australis.connectors.input.GrowingFileStream;
+import org.australis.connectors.follow.BreakException;
+import org.australis.connectors.follow.GrowingFileStream;
+import org.australis.connectors.follow.OpenFile;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
-import org.australis.connectors.input.OpenFile;
 import org.australis.connectors.input.RawLines;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.TextPosition;
 import org.jspecify.annotations.Nullable;
 
-/** The files that have one path, in sequence. The input ends before a file that may not be the direct successor, and fails at a truncation. */
+/** The files that have one path, in sequence. The input ends before a file that may not continue it, and fails at a later truncation. */
 final class FollowedFile implements LiveInput, Closeable {
     private final Path path;
     private final RotationWatcher watcher;
@@ -31,21 +32,43 @@ final class FollowedFile implements LiveInput, Closeable {
     private @Nullable TextPosition previousEnd;
 
     private TextPosition reportedEnd = TextPosition.START;
+    private @Nullable StateFiles stateFiles;
 
-    FollowedFile(Path path, Consumer<String> messages) throws IOException {
+    /** The cursor's position while that is the start of a file, and no record has been read. */
+    private @Nullable TextPosition unidentifiedStart;
+
+    /** Waits until {@code path} exists. {@code isAppendOnly} is the user's word that nothing truncates its files. */
+    FollowedFile(Path path, boolean isAppendOnly, Consumer<String> messages) throws IOException, InterruptedException {
         this.path = path;
-        watcher = new RotationWatcher(path, messages);
+        watcher = new RotationWatcher(path, isAppendOnly, messages);
+    }
+
+    /** Sets where the first record's position is stored for a file whose cursor may have seen no row. */
+    void setStateFiles(StateFiles files) {
+        stateFiles = files;
     }
 
     /** Returns false if the file of {@code state} is gone or has changed. */
     boolean tryResume(ReadState state) throws IOException {
-        return watcher.trySelectFile(state.getPosition(RowChunk.NO_CONNECTION));
+        TextPosition start = state.getPosition(RowChunk.NO_CONNECTION);
+        for (Path copy : stateFiles == null ? List.<Path>of() : stateFiles.listCopies(formatSuffix(start))) {
+            TextPosition firstRecordEnd = StateFiles.readFile(copy, TextPosition.class);
+            if (firstRecordEnd != null && watcher.trySelectFile(firstRecordEnd)) {
+                return true;
+            }
+        }
+        return watcher.trySelectFile(start);
+    }
+
+    /** Returns false unless the current file is that of {@code state}, and no break since the start precedes it. It selects no other. */
+    boolean tryRestartAt(ReadState state) throws IOException {
+        TextPosition start = state.getPosition(RowChunk.NO_CONNECTION);
+        return !watcher.missedFileWhileWaiting && watcher.getCurrentFile().tryResumeAt(start);
     }
 
     /** Returns the state at the start of the current file. */
     ReadState createInitialState() throws IOException {
-        return ReadState.createAt(
-                TextPosition.START.withFingerprint(watcher.getCurrentFile().computeFingerprint(0)));
+        return ReadState.createAt(watcher.getCurrentFile().computeStartPosition());
     }
 
     @Override
@@ -59,7 +82,9 @@ final class FollowedFile implements LiveInput, Closeable {
 
     @Override
     public boolean mayHaveUnreadBytes() {
-        return watcher.hasLaterContent() || watcher.mayHaveMissedFile();
+        return watcher.hasLaterContent()
+                || watcher.mayHaveMissedFile()
+                || watcher.getCurrentFile().needsRowCheck();
     }
 
     /** Returns the lines that a second writer has appended to the previous file. */
@@ -98,18 +123,41 @@ final class FollowedFile implements LiveInput, Closeable {
 
     private void readFiles(Input input, InputContext context, TextPosition firstStart) throws IOException {
         TextPosition start = firstStart;
+        unidentifiedStart = start.offset() > 0 ? null : start;
         if (start.predecessor() != null) {
             replacePreviousFile(OpenFile.findRenamed(path, start.predecessor()), start.predecessor());
         }
-        do {
+        while (true) {
             OpenFile file = watcher.getCurrentFile();
-            GrowingFileStream stream = new GrowingFileStream(path, file, start, watcher::hasLaterContent);
-            context.readText(
-                    input, stream, start, end -> stream.addFingerprint(end).withPredecessor(previousEnd));
+            GrowingFileStream stream =
+                    new GrowingFileStream(path, file, start, input, context, watcher::hasLaterContent);
+            try {
+                context.readText(input, stream, start, end -> completePosition(stream.addFingerprint(end)));
+            } catch (BreakException _) {
+                // The next input begins with this file, after a gap.
+                file.setFollowsBreak(false);
+                return;
+            }
+            unidentifiedStart = null;
             start = stream.createSuccessorStart();
             watcher.removeCurrentFile();
             replacePreviousFile(file, stream.computeEndPosition());
-        } while (watcher.getCurrentFile().verifyDirectSuccession());
+        }
+    }
+
+    /** The run may wait for the cluster before it stores a cursor after the first record. */
+    private TextPosition completePosition(TextPosition end) {
+        if (unidentifiedStart != null && stateFiles != null) {
+            stateFiles
+                    .listWritablePaths(formatSuffix(unidentifiedStart))
+                    .forEach(copy -> StateFiles.replaceFile(copy, end));
+        }
+        unidentifiedStart = null;
+        return end.withPredecessor(previousEnd);
+    }
+
+    private static String formatSuffix(TextPosition start) {
+        return "first-record-" + StateFiles.computeDigest(start.fingerprint()) + ".v1.json";
     }
 
     private synchronized void replacePreviousFile(@Nullable OpenFile file, TextPosition end) throws IOException {

@@ -23,6 +23,7 @@ import org.australis.connectors.listen.SocketListener;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,21 @@ public final class Ingest implements Closeable {
         }
     }
 
+    /** Replaces the rows of a reference table. Input without a row is refused, since a failed download or producer leaves that. */
+    public void replaceRows(List<Input> inputs) throws IOException, InterruptedException {
+        if (!connectTable().reference()) {
+            throw AustralisException.invalid(
+                    "--replace needs a reference table, but '" + table + "' is a table of streams");
+        }
+        Batch rows = readReferenceRows(inputs);
+        if (rows.isEmpty()) {
+            throw AustralisException.invalid("the input has no row, so '" + table + "' keeps its rows");
+        }
+        List<StatementResult> results = getContext().target().replaceReferenceTable(rows);
+        messages.accept("loaded " + rows.rowCount() + " rows");
+        results.stream().skip(1).forEach(result -> messages.accept(result.message()));
+    }
+
     /** Sends a feed that stores its own position. {@code inputKey} identifies it on this machine. */
     public void sendTopic(RowFeed.Factory feeds, String inputKey) throws IOException, InterruptedException {
         try (StreamLocks _ = lockInput(inputKey)) {
@@ -91,18 +107,19 @@ public final class Ingest implements Closeable {
     }
 
     /** Follows the regular files that have {@code path}, until an error. Each break in their sequence begins another run. */
-    public void followFile(Path path) throws IOException, InterruptedException {
+    public void followFile(Path path, boolean isAppendOnly) throws IOException, InterruptedException {
         String key = path.toAbsolutePath().resolveSibling(".").toRealPath() + "/" + path.getFileName();
-        try (FollowedFile file = new FollowedFile(path, messages);
+        try (FollowedFile file = new FollowedFile(path, isAppendOnly, messages);
                 StreamLocks _ = lockInput(key)) {
             connectTable();
+            file.setStateFiles(getContext().stateFiles());
             ReadState initialState = file.createInitialState();
             InputCursor cursor = options.usesSpool() ? readCursor(key) : null;
             if (cursor == null || !file.tryResume(cursor.state())) {
                 cursor = beginFile(file, key, cursor, cursor != null);
             }
             IngestOptions runOptions = options;
-            while (true) {
+            for (boolean isFirstRun = true; ; isFirstRun = false) {
                 IngestRun run = new IngestRun(getContext(), runOptions, cursor, this::recoverCaptures);
                 try (run) {
                     run.sendLiveInput(file);
@@ -113,7 +130,7 @@ public final class Ingest implements Closeable {
                     }
                 }
                 cursor = beginFile(file, key, cursor, true);
-                runOptions = cursor.state().equals(initialState) ? options : options.withoutDeclaredStart();
+                runOptions = isFirstRun && file.tryRestartAt(initialState) ? options : options.withoutDeclaredStart();
             }
         }
     }
@@ -132,7 +149,8 @@ public final class Ingest implements Closeable {
         String inputId = RunDirectory.createUniqueName();
         InputCursor cursor = new InputCursor(key, number, inputId, followsGap, null, file.createInitialState());
         if (followsGap) {
-            messages.accept(key + " was rotated or rewritten while no agent watched it; reading it from its start");
+            messages.accept(
+                    key + " may have been rotated or truncated before an agent read it; reading it from its start");
         }
         if (options.usesSpool()) {
             getContext().registry().storeCursor(cursor);
@@ -276,7 +294,7 @@ public final class Ingest implements Closeable {
         if (target.getTable().reference() && !isOneLoad) {
             throw AustralisException.invalid(
                     "'" + table
-                            + "' is a reference table, which is loaded once and takes neither --stream nor --follow, --listen or --topic");
+                            + "' is a reference table, which is loaded as a whole and takes neither --stream nor --follow, --listen or --topic");
         }
         StateFiles stateFiles = new StateFiles(options, table, String.valueOf(target.getCreationTime()));
         SpoolRegistry registry = new SpoolRegistry(stateFiles, options.spoolRoot(), table);
@@ -304,14 +322,17 @@ public final class Ingest implements Closeable {
     }
 
     private void loadReferenceTable(List<Input> inputs) throws InterruptedException {
-        IngestTarget target = getContext().target();
-        TableDefinition definition = target.getTable();
+        Batch rows = readReferenceRows(inputs);
+        getContext().target().loadReferenceTable(rows);
+        messages.accept("loaded " + rows.rowCount() + " rows");
+    }
+
+    private Batch readReferenceRows(List<Input> inputs) throws InterruptedException {
+        TableDefinition definition = getContext().target().getTable();
         InputLayout layout = InputLayout.fromOptions(definition, options.layoutOptions());
         try (InputReader reader =
                 new InputReader(definition, layout, inputs, _ -> StreamAssigner.createEmpty(definition))) {
-            Batch rows = reader.readReferenceRows(rejections);
-            target.loadReferenceTable(rows);
-            messages.accept("loaded " + rows.rowCount() + " rows");
+            return reader.readReferenceRows(rejections);
         }
     }
 }

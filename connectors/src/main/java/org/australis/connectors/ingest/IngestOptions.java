@@ -66,36 +66,35 @@ public record IngestOptions(
 
     /** Returns the options for a later input of the same command, about which {@code --from} says nothing. */
     IngestOptions withoutDeclaredStart() {
-        ContinuityOptions laterContinuity = new ContinuityOptions(
+        ContinuityOptions later = new ContinuityOptions(
                 continuity.gapPolicy(), continuity.overlap(), Timestamps.END, false, continuity.skipsCommittedSpans());
-        return new IngestOptions(
-                layoutOptions,
-                streams,
-                mode,
-                boundaries,
-                laterContinuity,
-                errorPolicy,
-                speed,
-                finalBoundary,
-                spoolRoot,
-                usesSpool,
-                spoolBoundaryDirectory,
-                boundaryDirectories);
+        return withInput(this, later, errorPolicy, speed);
     }
 
     /** Returns the options for the capture of an {@code earlier} command. A bad row has not stopped the sender of a socket, so it is skipped. */
     IngestOptions withEarlierInput(IngestOptions earlier) {
+        RejectionLog.ErrorPolicy policy =
+                earlier.mode.joinsProducer() ? RejectionLog.ErrorPolicy.SKIP : earlier.errorPolicy;
+        return withInput(earlier, earlier.continuity.completeWith(continuity), policy, Double.POSITIVE_INFINITY);
+    }
+
+    /** Returns the options of {@code input} with this command's directories, and without a final boundary. */
+    private IngestOptions withInput(
+            IngestOptions input,
+            ContinuityOptions newContinuity,
+            RejectionLog.ErrorPolicy newErrorPolicy,
+            double newSpeed) {
         return new IngestOptions(
-                earlier.layoutOptions,
-                earlier.streams,
-                earlier.mode,
-                earlier.boundaries,
-                earlier.continuity.completeWith(continuity),
-                earlier.mode.joinsProducer() ? RejectionLog.ErrorPolicy.SKIP : earlier.errorPolicy,
-                Double.POSITIVE_INFINITY,
+                input.layoutOptions,
+                input.streams,
+                input.mode,
+                input.boundaries,
+                newContinuity,
+                newErrorPolicy,
+                newSpeed,
                 Timestamps.BEGINNING,
                 spoolRoot,
-                true,
+                input.usesSpool,
                 spoolBoundaryDirectory,
                 boundaryDirectories);
     }

@@ -45,7 +45,7 @@ final class IngestProgress implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("ingest-progress").factory());
     private long readRowCount;
-    private long skippedRowCount;
+    private final LongAdder skippedRowCount = new LongAdder();
     private final LongAdder differingRowCount = new LongAdder();
     private long sentRowCount;
     /** The rows of sent segments that are in {@link #abandonedRows}. */
@@ -77,7 +77,7 @@ final class IngestProgress implements AutoCloseable {
     }
 
     synchronized String describeSkippedRows() {
-        return (skippedRowCount == 0 ? "" : "; --resume skipped " + skippedRowCount + " rows of committed spans")
+        return (skippedRowCount.sum() == 0 ? "" : "; --resume skipped " + skippedRowCount + " rows of committed spans")
                 + abandonedRows.describeRows("abandoned spans")
                 + (gapRows == null ? "" : gapRows.describeRows("holes"));
     }
@@ -88,10 +88,6 @@ final class IngestProgress implements AutoCloseable {
 
     void storeAbandonedRows(Batch rows) {
         retryWrite(() -> abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, this));
-    }
-
-    synchronized void addSkippedRows(int rowCount) {
-        skippedRowCount += rowCount;
     }
 
     /** Stores rows of a span that stays a hole, in a file that only the runs of {@code inputId} write. */
@@ -200,7 +196,7 @@ final class IngestProgress implements AutoCloseable {
 
     /** Like {@link #addSegment}, for a present span. Its future also succeeds if the cluster has other rows, or has trimmed them. */
     CompletableFuture<Void> addSkippedSegment(int rowCount, long to, CompletableFuture<Void> outcome) {
-        addSkippedRows(rowCount);
+        skippedRowCount.add(rowCount);
         var comparison = Futures.recoverError(outcome, Code.CONFLICT, _ -> differingRowCount.add(rowCount));
         return addSegment(0, to, Futures.recoverError(comparison, Code.TRIMMED, _ -> {}));
     }

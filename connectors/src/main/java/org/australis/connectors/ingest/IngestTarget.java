@@ -22,6 +22,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
+import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
@@ -77,6 +78,10 @@ final class IngestTarget {
         return stream;
     }
 
+    StreamDescription getStreamByName(String name) {
+        return getStream(StreamAssigner.convertStreamName(getTable(), name));
+    }
+
     List<String> listStreamNames() {
         return streamsByValue.values().stream().map(StreamDescription::name).toList();
     }
@@ -105,10 +110,7 @@ final class IngestTarget {
         }
         List<StreamDescription> streams = names.isEmpty() && streamsByValue.size() == 1
                 ? description.streams()
-                : names.stream()
-                        .map(name -> getStream(StreamAssigner.convertStreamName(getTable(), name)))
-                        .distinct()
-                        .toList();
+                : names.stream().map(this::getStreamByName).distinct().toList();
         if (getTable().streamColumn() < 0 && streams.size() != 1) {
             throw AustralisException.invalid("table '" + getTable().name() + "' has " + streamsByValue.size()
                     + " streams and no stream_column; name one stream with --stream");
@@ -179,6 +181,10 @@ final class IngestTarget {
             client.loadReferenceTable(getTable().name(), rows);
             return rows;
         });
+    }
+
+    List<StatementResult> replaceReferenceTable(Batch rows) throws InterruptedException {
+        return retryCall(() -> client.replaceReferenceTable(getTable().name(), rows));
     }
 
     Source openSource(SourceOptions options) {

@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
-import org.australis.connectors.input.GrowingFileStream;
+import org.australis.connectors.follow.GrowingFileStream;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.LinuxPipe;
 import org.australis.connectors.input.RowChunk;

@@ -4,24 +4,26 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import org.australis.connectors.input.GrowingFileStream;
-import org.australis.connectors.input.OpenFile;
+import org.australis.connectors.follow.GrowingFileStream;
+import org.australis.connectors.follow.OpenFile;
+import org.australis.connectors.follow.PathEvents;
+import org.australis.connectors.follow.WriteHistory;
 import org.australis.connectors.input.TextPosition;
 import org.jspecify.annotations.Nullable;
 
 /** Opens each file that gets a path, on a thread of its own, so a reader that is behind misses none. Thread-safe. */
 final class RotationWatcher implements Closeable {
-
     private final Path path;
 
     /** Without it, no file is known to be a direct successor. */
-    private final @Nullable CreationCounter counter;
+    private final @Nullable PathEvents events;
+
+    private final boolean isAppendOnly;
 
     /** The file that is being read, and those that have had the path since. */
     private final Deque<OpenFile> files = new ArrayDeque<>();
@@ -29,16 +31,25 @@ final class RotationWatcher implements Closeable {
     /** The number of files that have had the path after the last of {@link #files}. */
     private int creationCount;
 
+    final boolean missedFileWhileWaiting;
     private boolean hasBreak;
     private boolean isClosed;
 
-    RotationWatcher(Path path, Consumer<String> messages) throws IOException {
+    RotationWatcher(Path path, boolean isAppendOnly, Consumer<String> messages)
+            throws IOException, InterruptedException {
         this.path = path;
-        counter = openCounter(path, messages);
+        this.isAppendOnly = isAppendOnly;
+        events = openEvents(path, messages);
         openNewFile();
-        if (files.isEmpty()) {
-            throw new NoSuchFileException(path.toString());
+        boolean isAbsent = files.isEmpty();
+        if (isAbsent) {
+            messages.accept(path + " does not exist; waiting until it does");
         }
+        while (files.isEmpty()) {
+            Thread.sleep(GrowingFileStream.POLL_INTERVAL);
+            openNewFile();
+        }
+        missedFileWhileWaiting = isAbsent && !files.getFirst().verifyStart();
         Thread.ofPlatform().daemon().name("input-rotations").start(this::watchPath);
     }
 
@@ -54,7 +65,7 @@ final class RotationWatcher implements Closeable {
     /** Makes the file of {@code position} current, also if it was renamed within its directory. Returns false if it is gone or has changed. */
     synchronized boolean trySelectFile(TextPosition position) throws IOException {
         for (OpenFile file : List.copyOf(files)) {
-            if (file.hasPosition(position)) {
+            if (file.tryResumeAt(position)) {
                 while (!files.getFirst().equals(file)) {
                     files.removeFirst().channel.close();
                 }
@@ -63,6 +74,7 @@ final class RotationWatcher implements Closeable {
         }
         OpenFile renamedFile = OpenFile.findRenamed(path, position);
         if (renamedFile != null) {
+            files.getFirst().setFollowsBreak(true);
             files.addFirst(renamedFile);
         }
         return renamedFile != null;
@@ -74,9 +86,9 @@ final class RotationWatcher implements Closeable {
             openNewFile();
             boolean hasContent = false;
             hasBreak = false;
-            for (OpenFile file : files.stream().skip(1).toList()) {
-                hasContent |= file.channel.size() > 0;
-                hasBreak |= !file.verifyDirectSuccession();
+            for (OpenFile file : files) {
+                hasContent |= !file.equals(files.getFirst()) && file.channel.size() > 0;
+                hasBreak |= !file.verifyStart();
             }
             return hasContent;
         } catch (IOException exception) {
@@ -84,7 +96,7 @@ final class RotationWatcher implements Closeable {
         }
     }
 
-    /** Returns whether bytes that no open file has may have had the path after the current file. */
+    /** Returns whether bytes that no open file has may precede the unread ones. */
     synchronized boolean mayHaveMissedFile() {
         return creationCount > 0 || hasBreak;
     }
@@ -95,7 +107,7 @@ final class RotationWatcher implements Closeable {
             return;
         }
         isClosed = true;
-        try (counter) {
+        try (events) {
             for (OpenFile file : files) {
                 file.channel.close();
             }
@@ -126,12 +138,18 @@ final class RotationWatcher implements Closeable {
                                     || (!Files.isReadable(path) && path.toFile().length() == 0)))) {
                 return;
             }
-            OpenFile file = OpenFile.tryOpen(path, creationCount == 1 && !files.isEmpty());
+            WriteHistory writes = events == null ? new WriteHistory() : events.getWrites();
+            writes.expectOpen();
+            OpenFile file = OpenFile.tryOpen(path);
             // A listing waits for the lock of the directory, under which a concurrent creation queues its event.
             String[] _ = path.toAbsolutePath().resolveSibling(".").toFile().list();
             int newCount = takeCreationCount();
             creationCount += newCount;
             if (file != null && newCount == 0) {
+                file.setFollowsBreak(files.isEmpty() ? creationCount > 1 : creationCount != 1);
+                if (events != null && !isAppendOnly) {
+                    file.watchWrites(events, writes);
+                }
                 files.add(file);
                 creationCount = 0;
             } else if (file != null) {
@@ -141,12 +159,12 @@ final class RotationWatcher implements Closeable {
     }
 
     private int takeCreationCount() throws IOException {
-        return counter == null ? 0 : counter.takeCount();
+        return events == null ? 0 : events.takeCreationCount();
     }
 
-    private static @Nullable CreationCounter openCounter(Path path, Consumer<String> messages) {
+    private static @Nullable PathEvents openEvents(Path path, Consumer<String> messages) {
         try {
-            return Pipes.isLinux() && Files.exists(path) ? new CreationCounter(path) : null;
+            return Pipes.isLinux() ? new PathEvents(path) : null;
         } catch (IOException exception) {
             messages.accept(exception.getMessage() + ", so each rotation leaves a gap");
             return null;

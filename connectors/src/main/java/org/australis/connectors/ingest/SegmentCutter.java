@@ -37,8 +37,6 @@ final class SegmentCutter {
     enum Omission {
         /** Its span is abandoned, or its stream is closed. */
         ABANDONED,
-        /** Its span is present, and {@code --resume} leaves it in its topic. */
-        SKIPPED,
         /** Its span is present, and the input cannot be compared with it. */
         UNCOMPARED,
         /** The input is not known to have the other rows of its span. */
@@ -207,12 +205,8 @@ final class SegmentCutter {
             return Omission.ABANDONED;
         } else if (cursor.isSent(time)) {
             return null;
-        } else if (cursor.resumePoint.isPresent(time)) {
-            return skipsPresentSpans && mode == Mode.TOPIC && time >= continuity.getAvailableFrom(cursor.resumePoint)
-                    ? Omission.SKIPPED
-                    : Omission.UNCOMPARED;
         }
-        return Omission.IN_GAP;
+        return cursor.resumePoint.isPresent(time) ? Omission.UNCOMPARED : Omission.IN_GAP;
     }
 
     private static Segment createSegment(Group group, Batch rows) {

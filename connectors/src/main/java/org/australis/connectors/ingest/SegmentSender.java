@@ -116,7 +116,6 @@ final class SegmentSender {
     private void storeOmittedRows(Omission omission, Batch rows) {
         hasOmittedSpan |= omission == Omission.IN_GAP;
         switch (omission == Omission.IN_GAP && abandonsGaps ? Omission.ABANDONED : omission) {
-            case SKIPPED -> progress.addSkippedRows(rows.rowCount());
             case UNCOMPARED -> progress.storeRejectedRows(rows, "another input has committed the span of rows");
             case ABANDONED -> progress.storeAbandonedRows(rows);
             case IN_GAP -> progress.storeGapRows(rows, continuity.getInputId());

@@ -213,7 +213,7 @@ final class SpoolRecovery implements AutoCloseable {
         for (RecoveredSpool spool : List.copyOf(openSpools.values())) {
             if (spool.isFinished(sentTime)) {
                 if (spool.takenEnd != Timestamps.BEGINNING) {
-                    source.sync();
+                    syncSource(source);
                 }
                 spool.source.sync();
                 spool.listHistories().forEach((stream, history) -> boundaryFile.addUpdate(List.of(stream), history));
@@ -229,6 +229,22 @@ final class SpoolRecovery implements AutoCloseable {
     @Override
     public void close() {
         List.copyOf(openSpools.values()).forEach(this::closeSpool);
+    }
+
+    /** Without a spool, a sync throws each refusal once. {@link #progress} knows whether {@code --resume} tolerates it. */
+    private void syncSource(Source source) {
+        while (true) {
+            try {
+                source.sync();
+                return;
+            } catch (AustralisException exception) {
+                if (exception.code() != AustralisException.Code.CONFLICT) {
+                    throw exception;
+                }
+                source.waitForAdmissions();
+                progress.requireNoFailure();
+            }
+        }
     }
 
     private void closeSpool(RecoveredSpool spool) {

@@ -103,8 +103,8 @@ final class StateFiles {
         }
     }
 
-    static String computeDigest(String text) {
-        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
+    static UUID computeDigest(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the paths to write. The first is shared by all runs, if any is. */

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
-import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.ClockSkew;
@@ -79,7 +78,7 @@ final class StreamAcquirer implements ChunkFilter {
         }
         addLockableStreams(Stream.concat(
                 selectedStreams.stream(),
-                recovery.listInputStreams(continuity.getInputId()).stream().map(this::getStream)));
+                recovery.listInputStreams(continuity.getInputId()).stream().map(target::getStreamByName)));
     }
 
     /** Adds {@code streams} for input that ends at {@code end}. One whose owner has reached {@code end} needs no lock, since it is not extended. */
@@ -95,8 +94,9 @@ final class StreamAcquirer implements ChunkFilter {
     void acquireLatestStreams() throws InterruptedException {
         if (captureRecovery != null && acquiredStreams.isEmpty()) {
             captureRecovery.recoverCaptures(List.of());
-            addStreams(
-                    recovery.lockLatestStreams().stream().map(this::getStream).toList());
+            addStreams(recovery.lockLatestStreams().stream()
+                    .map(target::getStreamByName)
+                    .toList());
         }
     }
 
@@ -189,10 +189,6 @@ final class StreamAcquirer implements ChunkFilter {
 
     private StreamDescription getStream(Batch rows, int row) {
         return target.getStream(cutter.readStreamValue(rows, row));
-    }
-
-    private StreamDescription getStream(String name) {
-        return target.getStream(StreamAssigner.convertStreamName(target.getTable(), name));
     }
 
     private @Nullable String getColumnName(int column) {

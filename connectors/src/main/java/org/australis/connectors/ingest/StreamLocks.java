@@ -5,14 +5,12 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +30,7 @@ final class StreamLocks implements AutoCloseable {
 
     /** Returns false if another command has locked {@code name}. */
     boolean tryLock(String name) {
-        long position =
-                UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits() >>> 2;
+        long position = StateFiles.computeDigest(name).getMostSignificantBits() >>> 2;
         try {
             FileLock lock = locks.containsKey(name) ? locks.get(name) : tryLockByte(channel, position);
             if (lock != null) {

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import org.australis.connectors.input.InputLayout;
@@ -43,7 +46,7 @@ class FollowedFileTest {
     @BeforeEach
     void readFirstRow(@TempDir Path directory) throws Exception {
         path = Files.writeString(directory.resolve("live.csv"), formatFile(1));
-        file = new FollowedFile(path, _ -> {});
+        file = new FollowedFile(path, false, _ -> {});
         state = file.createInitialState();
         openReader();
         assertThat(readValue()).isOne();
@@ -112,9 +115,9 @@ class FollowedFileTest {
     /** The monitor stops the watcher's thread, as SIGSTOP would. */
     @ParameterizedTest
     @CsvSource({"1, live.csv", "2, live.csv", "1, new", "2, new", "2, other/new"})
-    void aStoppedWatcherKnowsWhetherItHasMissedAFile(int rotationCount, String initialName) throws IOException {
+    void aStoppedWatcherKnowsWhetherItHasMissedAFile(int rotationCount, String initialName) throws Exception {
         Files.createDirectory(path.resolveSibling("other"));
-        try (RotationWatcher watcher = new RotationWatcher(path, _ -> {})) {
+        try (RotationWatcher watcher = new RotationWatcher(path, false, _ -> {})) {
             synchronized (watcher) {
                 for (int index = 0; index < rotationCount; index++) {
                     Files.deleteIfExists(path.resolveSibling(initialName));
@@ -130,8 +133,8 @@ class FollowedFileTest {
     }
 
     @Test
-    void aSuccessorThatIsRewrittenBeforeItsTurnIsNoDirectOne() throws IOException {
-        try (RotationWatcher watcher = new RotationWatcher(path, _ -> {})) {
+    void aSuccessorThatIsRewrittenBeforeItsTurnIsNoDirectOne() throws Exception {
+        try (RotationWatcher watcher = new RotationWatcher(path, false, _ -> {})) {
             Files.delete(path);
             for (int value = 2; value <= 3; value++) {
                 Files.writeString(path, formatFile(value));
@@ -141,22 +144,107 @@ class FollowedFileTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "N427", withExceptions = AssertionError.class)
-    void aSuccessorThatIsWrittenAndTruncatedUnseenIsNoDirectOne() throws IOException {
-        try (RotationWatcher watcher = new RotationWatcher(path, _ -> {})) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuccessorThatIsWrittenAndTruncatedUnseenIsNoDirectOne(boolean isAppendOnly) throws Exception {
+        try (RotationWatcher watcher = restartWatcher(isAppendOnly)) {
             synchronized (watcher) {
                 Files.delete(path);
                 Files.writeString(path, formatFile(2));
                 Files.writeString(path, formatFile(3));
             }
+            assertThat(watcher.hasLaterContent()).isTrue();
+            assertThat(watcher.mayHaveMissedFile()).isEqualTo(!isAppendOnly);
+        }
+    }
+
+    /** The writer keeps the file open, as with {@code copytruncate}, or a second one repeats the header. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ts,n\n"})
+    void aTruncationOfUnreadRowsToTheSeenContentIsABreak(String seenText) throws Exception {
+        Files.writeString(path, seenText);
+        try (RotationWatcher watcher = restartWatcher(false);
+                FileChannel writer = FileChannel.open(path, StandardOpenOption.APPEND)) {
+            assertThat(watcher.hasLaterContent() || watcher.mayHaveMissedFile()).isFalse();
+            synchronized (watcher) {
+                writer.write(StandardCharsets.UTF_8.encode("2027-01-01,2\n"));
+                Files.writeString(path, seenText);
+            }
+            assertThat(watcher.hasLaterContent()).isFalse();
+            assertThat(watcher.mayHaveMissedFile()).isTrue();
+        }
+    }
+
+    @Test
+    void aWriterThatKeepsTheSuccessorOpenLeavesNoBreakWhateverReachesTheDeletedFile() throws Exception {
+        try (RotationWatcher watcher = restartWatcher(false)) {
+            synchronized (watcher) {
+                FileChannel oldWriter = FileChannel.open(path, StandardOpenOption.APPEND);
+                Files.delete(path);
+                try (FileChannel writer =
+                        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+                    writer.write(StandardCharsets.UTF_8.encode(formatFile(2)));
+                    oldWriter.close();
+                    writer.write(StandardCharsets.UTF_8.encode("2027-01-01,3\n"));
+                }
+            }
+            assertThat(watcher.hasLaterContent()).isTrue();
+            assertThat(watcher.mayHaveMissedFile()).isFalse();
+        }
+    }
+
+    @Test
+    void appendsThatOverflowTheEventQueueAreNoRotation() throws Exception {
+        try (RotationWatcher watcher = restartWatcher(false)) {
+            assertThat(watcher.hasLaterContent()).isFalse();
+            synchronized (watcher) {
+                for (int index = 0; index < 10_000; index++) {
+                    appendText(path, "2027-01-01,2\n");
+                }
+            }
+            assertThat(watcher.hasLaterContent() || watcher.mayHaveMissedFile()).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ts,n\n"})
+    void aFileWithoutARecordCannotBeResumedAfterAWrite(String seenText) throws Exception {
+        closeFile();
+        Files.setLastModifiedTime(Files.writeString(path, seenText), FileTime.fromMillis(1000));
+        file = new FollowedFile(path, false, _ -> {});
+        state = file.createInitialState();
+        assertThat(tryRestart()).isTrue();
+        closeFile();
+        Files.writeString(path, formatFile(2));
+        Files.writeString(path, seenText);
+        assertThat(tryRestart()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N427", withExceptions = AssertionError.class)
+    void aWriterThatTruncatesItsOwnUnreadRowsLeavesABreak() throws Exception {
+        try (RotationWatcher watcher = restartWatcher(false)) {
+            synchronized (watcher) {
+                Files.delete(path);
+                try (FileChannel writer =
+                        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+                    writer.write(StandardCharsets.UTF_8.encode(formatFile(2)));
+                    writer.truncate(0).write(StandardCharsets.UTF_8.encode(formatFile(3)));
+                }
+            }
             assertThat(watcher.hasLaterContent() && watcher.mayHaveMissedFile()).isTrue();
         }
     }
 
-    private boolean tryRestart() throws IOException {
+    /** Stops the reader first, since its opens would count as those of another program. */
+    private RotationWatcher restartWatcher(boolean isAppendOnly) throws IOException, InterruptedException {
         closeFile();
-        file = new FollowedFile(path, _ -> {});
+        return new RotationWatcher(path, isAppendOnly, _ -> {});
+    }
+
+    private boolean tryRestart() throws IOException, InterruptedException {
+        closeFile();
+        file = new FollowedFile(path, false, _ -> {});
         return file.tryResume(state);
     }
 

@@ -83,7 +83,7 @@ class InputReaderTest {
                 Arguments.of(
                         "title\nts,source_name,sn\n2027-01-01,a,1\n",
                         "line 2: the header has no field for column 'snr'"),
-                Arguments.of("[\n{\"ts\":\"2027-01-01\"}\n]", "line 1: the file is a JSON array"),
+                Arguments.of("[\n[\"2027-01-01\"]\n]", "line 1: the file is a JSON array"),
                 Arguments.of("ts,source_name,snr,SNR\n", "several fields are named 'snr'"),
                 Arguments.of("2027-01-01,a,1\n", "line 1: expected a JSON object, or a header"),
                 Arguments.of("2027-01-01,a,1\n" + HEADER, "line 1: a row of data is above the header"),

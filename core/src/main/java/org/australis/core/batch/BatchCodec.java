@@ -1,7 +1,6 @@
 package org.australis.core.batch;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.australis.core.AustralisException;
@@ -25,7 +24,7 @@ public final class BatchCodec {
     /** A batch with more values is checked for completeness before any column is allocated. */
     private static final long MAX_UNCHECKED_VALUE_COUNT = 1 << 16;
 
-    private static final PhysicalType[] TYPES = PhysicalType.values();
+    static final PhysicalType[] TYPES = PhysicalType.values();
 
     /** Is added to the ordinal of a compact column's type. */
     static final int COMPACT_FLAG = 0x40;
@@ -59,8 +58,7 @@ public final class BatchCodec {
      * Decodes the rows {@code rows[0..count)} of a non-empty result of {@link #encode}. It reads no other row of a column that has neither
      * NULLs nor non-empty byte strings.
      */
-    public static Batch decodeRows(byte[] bytes, int[] rows, int count) {
-        WireReader reader = new WireReader(bytes);
+    public static Batch decodeRows(WireReader reader, int[] rows, int count) {
         int rowCount = reader.readCount(MAX_ROW_COUNT);
         Column[] columns = new Column[readColumnCount(reader, rowCount, MAX_COLUMN_COUNT)];
         for (int index = 0; index < columns.length; index++) {
@@ -81,23 +79,21 @@ public final class BatchCodec {
             return readColumn(reader, type, rowCount).gather(rows, count);
         }
         reader.readBoolean();
-        long[] values = type == PhysicalType.DOUBLE
-                ? PackedIntegers.gatherOffsets(
-                        reader.readView((long) rowCount * Double.BYTES), Double.BYTES, 0, rows, count)
-                : PackedIntegers.gatherLongs(reader, rowCount, rows, count);
         return switch (type) {
-            case INT -> {
-                int[] ints = new int[count];
-                Arrays.setAll(ints, index -> (int) values[index]);
-                yield new Column.Ints(ints, null);
-            }
-            case LONG -> new Column.Longs(values, null);
+            case INT -> new Column.Ints(PackedIntegers.gatherInts(reader, rowCount, rows, count), null);
+            case LONG -> new Column.Longs(PackedIntegers.gatherLongs(reader, rowCount, rows, count), null);
             case DOUBLE -> {
-                double[] doubles = new double[count];
-                Arrays.setAll(doubles, index -> Double.longBitsToDouble(values[index]));
-                yield new Column.Doubles(doubles, null);
+                ByteBuffer view = reader.readView((long) rowCount * Double.BYTES);
+                double[] values = new double[count];
+                for (int index = 0; index < count; index++) {
+                    values[index] = view.getDouble(rows[index] * Double.BYTES);
+                }
+                yield new Column.Doubles(values, null);
             }
-            case BYTES -> new Column.Bytes(new int[count + 1], new byte[0], null);
+            case BYTES -> {
+                PackedIntegers.skipValues(reader, rowCount, Integer.BYTES);
+                yield new Column.Bytes(new int[count + 1], new byte[0], null);
+            }
         };
     }
 
@@ -204,7 +200,7 @@ public final class BatchCodec {
         throw createTimeColumnError(reader, timeColumn);
     }
 
-    private static int readColumnCount(WireReader reader, int rowCount, int maxColumnCount) {
+    static int readColumnCount(WireReader reader, int rowCount, int maxColumnCount) {
         return reader.readCount((int) Math.min(maxColumnCount, MAX_VALUE_COUNT / rowCount));
     }
 
@@ -223,7 +219,7 @@ public final class BatchCodec {
         }
     }
 
-    private static void skipColumn(WireReader reader, int tag, int rowCount) {
+    static void skipColumn(WireReader reader, int tag, int rowCount) {
         PhysicalType type = decodeType(reader, tag);
         if (tag >= COMPACT_FLAG) {
             CompactColumnCodec.skipColumn(reader, type, rowCount);
@@ -235,12 +231,12 @@ public final class BatchCodec {
         switch (type) {
             case INT -> PackedIntegers.skipValues(reader, rowCount, Integer.BYTES);
             case LONG -> PackedIntegers.skipValues(reader, rowCount, Long.BYTES);
-            case DOUBLE -> reader.readView((long) rowCount * Double.BYTES);
+            case DOUBLE -> reader.readSlice((long) rowCount * Double.BYTES);
             case BYTES -> reader.readView(PackedIntegers.sumInts(reader, rowCount));
         }
     }
 
-    private static PhysicalType decodeType(WireReader reader, int tag) {
+    static PhysicalType decodeType(WireReader reader, int tag) {
         int ordinal = tag & ~COMPACT_FLAG;
         if (ordinal >= TYPES.length) {
             throw reader.createError("unknown PhysicalType code " + tag);
@@ -252,7 +248,7 @@ public final class BatchCodec {
         return reader.createError("time column " + timeColumn + " does not hold 64-bit integers");
     }
 
-    private static void writeColumn(WireWriter writer, Column column, int rowCount) {
+    static void writeColumn(WireWriter writer, Column column, int rowCount) {
 
         boolean[] nulls = column.nulls();
         writer.writeBoolean(nulls != null);
@@ -276,6 +272,36 @@ public final class BatchCodec {
                 PackedIntegers.writeInts(writer, lengths, rowCount);
                 writer.writeRaw(bytes.data(), 0, bytes.offsets()[rowCount]);
             }
+        }
+    }
+
+    /** Reads a column in either form, beginning with its first byte. */
+    static Column readTaggedColumn(WireReader reader, int rowCount) {
+        int tag = reader.readByte();
+        return tag < COMPACT_FLAG
+                ? readColumn(reader, decodeType(reader, tag), rowCount)
+                : new CompactColumnCodec(rowCount).readColumn(reader, decodeType(reader, tag));
+    }
+
+    /** Like {@link #readTaggedColumn}, for a column of the type of {@code target}. Plain numbers without NULLs are decoded in its array. */
+    static void appendColumn(WireReader reader, int rowCount, ColumnBuilder target) {
+        WireReader header = reader.duplicate();
+        if (header.readByte() >= COMPACT_FLAG
+                || header.readBoolean()
+                || target.getPhysicalType() == PhysicalType.BYTES) {
+            target.appendRange(readTaggedColumn(reader, rowCount), 0, rowCount);
+            return;
+        }
+        reader.readByte();
+        reader.readBoolean();
+        int first = target.appendUndefinedValues(rowCount);
+        Column column = target.build();
+        if (column instanceof Column.Doubles doubles) {
+            reader.readView((long) rowCount * Double.BYTES).asDoubleBuffer().get(doubles.values(), first, rowCount);
+        } else if (column instanceof Column.Ints ints) {
+            PackedIntegers.readInts(reader, ints.values(), first, rowCount);
+        } else if (column instanceof Column.Longs longs) {
+            PackedIntegers.readLongs(reader, longs.values(), first, rowCount);
         }
     }
 

@@ -126,6 +126,13 @@ public final class ColumnBuilder {
         size += count;
     }
 
+    /** Appends {@code count} numbers that the caller must write to the array of {@link #build}, and returns the index of the first. */
+    int appendUndefinedValues(int count) {
+        reserve(count);
+        size += count;
+        return size - count;
+    }
+
     /** Removes all rows and keeps the arrays, so later rows overwrite the columns that were built before. */
     public void clear() {
         size = 0;

@@ -22,7 +22,7 @@ public final class DividedBatchCodec {
     private static final long DIVISION_MARKER = BatchCodec.MAX_ROW_COUNT + 1L;
 
     /** The largest batch that is encoded in a reused buffer, and so allocates only its exact size. */
-    private static final int MAX_BUFFERED_BYTES = 192 << 10;
+    private static final int MAX_BUFFERED_BYTES = 512 << 10;
 
     private static final ThreadLocal<WireWriter> THREAD_WRITERS = ThreadLocal.withInitial(WireWriter::new);
 
@@ -46,8 +46,26 @@ public final class DividedBatchCodec {
         writeDivided(writer, batches, false);
     }
 
+    /** Begins a divided batch. Non-empty batches in the form of {@link BatchCodec} may follow, and then {@link #endParts}. */
+    public static void beginParts(WireWriter writer) {
+        writer.writeVarLong(DIVISION_MARKER);
+    }
+
+    /** Appends the parts of {@code encodedBatch} to a divided batch. It is a non-empty batch in this codec's form, or has no bytes. */
+    public static void appendParts(WireWriter writer, ChunkedBytes encodedBatch) {
+        WireReader reader = new WireReader(encodedBatch);
+        int endMarkerBytes = reader.remaining() > 0 && trySkipRowCount(reader, DIVISION_MARKER) ? 1 : 0;
+        reader.readSharedBytes(reader.remaining() - endMarkerBytes).forEachChunk(writer::writeRaw);
+    }
+
+    public static void endParts(WireWriter writer) {
+        BatchCodec.write(writer, Batch.EMPTY);
+    }
+
     public static Batch readBatch(WireReader reader) {
-        return Batch.concatenate(readParts(reader));
+        return reader.duplicate().readVarLong() == DIVISION_MARKER
+                ? PartConcatenator.decodeParts(skipParts(reader))
+                : BatchCodec.readWideBatch(reader);
     }
 
     /** Reads the rows of a batch in their order, without concatenating its parts. */
@@ -101,13 +119,13 @@ public final class DividedBatchCodec {
     }
 
     private static void writeDivided(WireWriter writer, Stream<Batch> batches, boolean prefersCompact) {
-        writer.writeVarLong(DIVISION_MARKER);
+        beginParts(writer);
         batches.forEachOrdered(batch -> {
             for (int first = 0, end; first < batch.rowCount(); first = end) {
                 end = batch.findRangeEnd(first, MAX_PART_BYTES);
                 BatchCodec.writeWideBatch(writer, batch.copyRange(first, end), prefersCompact);
             }
         });
-        BatchCodec.write(writer, Batch.EMPTY);
+        endParts(writer);
     }
 }

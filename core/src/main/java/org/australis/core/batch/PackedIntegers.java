@@ -11,6 +11,9 @@ import org.australis.core.wire.WireWriter;
  * accessors are slow unless the optimizing compiler inlines them.
  */
 final class PackedIntegers {
+    /** The base and the width. */
+    static final int HEADER_BYTES = Long.BYTES + 1;
+
     private static final int BLOCK_LENGTH = 256;
 
     private PackedIntegers() {}
@@ -65,77 +68,93 @@ final class PackedIntegers {
     }
 
     static int[] readInts(WireReader reader, int count) {
-        int base = (int) reader.readLong();
-        int width = readWidth(reader, Integer.BYTES);
-        ByteBuffer view = reader.readView((long) count * width);
         int[] values = new int[count];
-        if (width > 0) {
-            readOffsets(view, width, 0, values, count);
-        }
-        if (base != 0) {
-            for (int index = 0; index < values.length; index++) {
-                values[index] += base;
-            }
-        }
+        readInts(reader, values, 0, count);
         return values;
     }
 
+    /** Reads {@code values[offset..offset + count)}. */
+    static void readInts(WireReader reader, int[] values, int offset, int count) {
+        int base = (int) reader.readLong();
+        int width = readWidth(reader, Integer.BYTES);
+        ByteBuffer view = reader.readView((long) count * width);
+        if (width == 0) {
+            Arrays.fill(values, offset, offset + count, base);
+            return;
+        }
+        readOffsets(view, width, 0, values, offset, count);
+        for (int index = offset, end = base == 0 ? offset : offset + count; index < end; index++) {
+            values[index] += base;
+        }
+    }
+
     static long[] readLongs(WireReader reader, int count) {
+        long[] values = new long[count];
+        readLongs(reader, values, 0, count);
+        return values;
+    }
+
+    /** Reads {@code values[offset..offset + count)}. */
+    static void readLongs(WireReader reader, long[] values, int offset, int count) {
         long base = reader.readLong();
         int width = readWidth(reader, Long.BYTES);
         ByteBuffer view = reader.readView((long) count * width);
         if (width == 0) {
-            return Column.Longs.repeatValue(base, count).values();
-        }
-        long[] values = new long[count];
-        if (width == Long.BYTES) {
-            view.asLongBuffer().get(values);
-            return values;
-        }
-        int[] offsets = new int[Math.min(count, BLOCK_LENGTH)];
-        for (int first = 0; first < count; first += BLOCK_LENGTH) {
-            int length = Math.min(count - first, BLOCK_LENGTH);
-            readOffsets(view, width, first, offsets, length);
-            for (int index = 0; index < length; index++) {
-                values[first + index] = base + (offsets[index] & 0xFFFF_FFFFL);
+            Arrays.fill(values, offset, offset + count, base);
+        } else if (width == Long.BYTES) {
+            view.asLongBuffer().get(values, offset, count);
+        } else {
+            int[] offsets = new int[Math.min(count, BLOCK_LENGTH)];
+            for (int first = 0; first < count; first += BLOCK_LENGTH) {
+                int length = Math.min(count - first, BLOCK_LENGTH);
+                readOffsets(view, width, first, offsets, 0, length);
+                for (int index = 0, target = offset + first; index < length; index++) {
+                    values[target + index] = base + (offsets[index] & 0xFFFF_FFFFL);
+                }
             }
+        }
+    }
+
+    /** Consumes {@code valueCount} integers, and returns those at {@code indexes[0..count)}. */
+    static int[] gatherInts(WireReader reader, int valueCount, int[] indexes, int count) {
+        int base = (int) reader.readLong();
+        int width = readWidth(reader, Integer.BYTES);
+        ByteBuffer view = reader.readView((long) valueCount * width);
+        byte[] bytes = view.array();
+        int start = view.arrayOffset();
+        int[] values = new int[count];
+        for (int index = 0; index < count; index++) {
+            values[index] = base + (int) readOffset(bytes, start + indexes[index] * width, width);
         }
         return values;
     }
 
-    /** Consumes {@code valueCount} integers of either type, and returns those at {@code indexes[0..count)}. */
+    /** See {@link #gatherInts}. */
     static long[] gatherLongs(WireReader reader, int valueCount, int[] indexes, int count) {
-        long base = reader.readLong();
+        long minimum = reader.readLong();
         int width = readWidth(reader, Long.BYTES);
-        return gatherOffsets(
-                reader.readView((long) valueCount * width), width, width == Long.BYTES ? 0 : base, indexes, count);
-    }
-
-    /** Returns {@code base} plus each of the little-endian elements of {@code width} bytes at {@code indexes[0..count)}. */
-    static long[] gatherOffsets(ByteBuffer view, int width, long base, int[] indexes, int count) {
+        long base = width == Long.BYTES ? 0 : minimum;
+        ByteBuffer view = reader.readView((long) valueCount * width);
         byte[] bytes = view.array();
         int start = view.arrayOffset();
         long[] values = new long[count];
-        if (width == Long.BYTES) {
-            for (int index = 0; index < count; index++) {
-                values[index] = base + view.getLong(indexes[index] * Long.BYTES);
-            }
-            return values;
-        }
         for (int index = 0; index < count; index++) {
-            int first = start + indexes[index] * width;
-            long offset = 0;
-            for (int position = first + width - 1; position >= first; position--) {
-                offset = offset << Byte.SIZE | (bytes[position] & 0xFF);
-            }
-            values[index] = base + offset;
+            values[index] = base + readOffset(bytes, start + indexes[index] * width, width);
         }
         return values;
+    }
+
+    private static long readOffset(byte[] bytes, int first, int width) {
+        long offset = 0;
+        while (width-- > 0) {
+            offset = offset << Byte.SIZE | (bytes[first + width] & 0xFF);
+        }
+        return offset;
     }
 
     static void skipValues(WireReader reader, int count, int maxWidth) {
         reader.readLong();
-        reader.readView((long) count * readWidth(reader, maxWidth));
+        reader.readSlice((long) count * readWidth(reader, maxWidth));
     }
 
     /** Consumes what {@link #readInts} would, and returns the sum of the values without allocating them. */
@@ -147,7 +166,7 @@ final class PackedIntegers {
         int[] offsets = new int[Math.min(count, BLOCK_LENGTH)];
         for (int first = 0; width > 0 && first < count; first += BLOCK_LENGTH) {
             int length = Math.min(count - first, BLOCK_LENGTH);
-            readOffsets(view, width, first, offsets, length);
+            readOffsets(view, width, first, offsets, 0, length);
             for (int index = 0; index < length; index++) {
                 sum += offsets[index];
             }
@@ -191,19 +210,20 @@ final class PackedIntegers {
         }
     }
 
-    private static void readOffsets(ByteBuffer view, int width, int first, int[] offsets, int length) {
+    private static void readOffsets(ByteBuffer view, int width, int first, int[] offsets, int target, int length) {
         byte[] bytes = view.array();
         int start = view.arrayOffset() + first * width;
         if (width == 1) {
             for (int index = 0; index < length; index++) {
-                offsets[index] = bytes[start + index] & 0xFF;
+                offsets[target + index] = bytes[start + index] & 0xFF;
             }
         } else if (width == 2) {
             for (int index = 0; index < length; index++) {
-                offsets[index] = (bytes[start + 2 * index] & 0xFF) | (bytes[start + 2 * index + 1] & 0xFF) << 8;
+                offsets[target + index] =
+                        (bytes[start + 2 * index] & 0xFF) | (bytes[start + 2 * index + 1] & 0xFF) << 8;
             }
         } else {
-            view.asIntBuffer().get(first, offsets, 0, length);
+            view.asIntBuffer().get(first, offsets, target, length);
         }
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -69,8 +70,11 @@ public interface Storage {
     /**
      * Prepares a read of existing bytes, without waiting for the disk. Any thread may call the supplier. It may block, and throws
      * {@code UncheckedIOException} or returns other bytes if the file has been renamed, deleted or truncated by then.
+     *
+     * @param allocator the supplier may call it for its result, an array of at least {@code length} bytes that begins with the range
      */
-    default CompletableFuture<Supplier<byte[]>> prepareRead(String path, long position, int length) {
+    default CompletableFuture<Supplier<byte[]>> prepareRead(
+            String path, long position, int length, IntFunction<byte[]> allocator) {
         CompletableFuture<byte[]> prefetch = new CompletableFuture<>();
         CompletableFuture<Supplier<byte[]>> result = prefetch.thenApply(bytes -> {
             if (!exists(path)) {
@@ -92,9 +96,17 @@ public interface Storage {
         return result;
     }
 
+    /** Hints that the first {@code length} bytes of a synced file will not be read soon, so that their cache can be reused. */
+    default void evictCachedBytes(String path, long length) {}
+
     /** Returns whether so many writes wait for the disk that further ones may soon block. Omit those that are optional. */
     default boolean isCongested() {
         return false;
+    }
+
+    /** Calls back, possibly at once, when later changes no longer queue behind the earlier ones. It makes nothing durable. */
+    default void awaitWrites(Runnable callback) {
+        callback.run();
     }
 
     long getUsableBytes();

@@ -1,16 +1,34 @@
 package org.australis.core.io;
 
+import java.util.Arrays;
 import java.util.function.Function;
+import org.australis.core.wire.ChunkedBytes;
 import org.jspecify.annotations.Nullable;
 
 /** Ordered, reliable connections that carry frames. A connection may go silent without closing. */
 public interface Transport {
     int MAX_FRAME_BYTES = 1 << 20;
 
+    /** The copy of a sent frame, which is kept so that another connection can repeat it. It outlives its connection. */
+    interface RetainedFrame {
+        /** Returns the frame in a new array. */
+        byte[] copyBytes();
+
+        /** Frees the memory. The frame must not be used afterwards. */
+        default void release() {}
+    }
+
     /** One end of a connection. */
     interface Connection {
         /** Sends a frame, whose array nobody modifies afterwards. The caller limits the bytes in flight. */
         void send(byte[] frame);
+
+        /** Sends a copy of {@code frame}, whose arrays the caller may reuse afterwards, and returns that copy. */
+        default RetainedFrame sendAndRetain(ChunkedBytes frame) {
+            byte[] copy = frame.toByteArray();
+            send(copy);
+            return copy::clone;
+        }
 
         /**
          * Delivers the later frames as background tasks, and stops reading while some wait. The peer is then slowed to the
@@ -47,6 +65,11 @@ public interface Transport {
         void onConnect();
 
         void onFrame(byte[] frame);
+
+        /** Receives a frame in the first {@code length} bytes of {@code buffer}, which is reused after the call. */
+        default void onBorrowedFrame(byte[] buffer, int length) {
+            onFrame(Arrays.copyOf(buffer, length));
+        }
 
         /** The peer closed the connection, or the connection or the attempt failed. */
         void onClose(String cause);

@@ -96,8 +96,8 @@ public final class RangeFilter {
         return conjunctions.toString();
     }
 
-    /** Writes the indexes of the rows that pass to {@code rows}, in ascending order, and returns their count. */
-    int findRows(Batch batch, int[] rows) {
+    /** Writes the indexes of the rows that pass to {@code rows}, in ascending order, and returns their count. It reads only constrained columns. */
+    public int findRows(Batch batch, int[] rows) {
         ColumnRange firstRange = findMostSelectiveRange(batch, rows);
         int count = listFirstRows(rows, batch.rowCount());
         if (firstRange != null) {

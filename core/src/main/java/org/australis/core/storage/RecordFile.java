@@ -269,6 +269,13 @@ public final class RecordFile {
         return position;
     }
 
+    /** Appends a whole record that has passed {@link #verifyRecord}, and returns its position. */
+    public long appendVerifiedRecord(byte[] bytes, int offset, int length) {
+        long position = getAppendPosition();
+        file.append(bytes, offset, length);
+        return position;
+    }
+
     private long getAppendPosition() {
         if (truncatedSize != NO_TRUNCATION) {
             throw new IllegalStateException("cannot append to " + path + " before its truncation is synced");

@@ -178,14 +178,16 @@ public final class WireWriter {
     private void extendCapacity(int length) {
         int requiredCapacity = Math.addExact(size, length);
         if (sealedParts != null && requiredCapacity > ChunkedBytes.CHUNK_BYTES) {
-            sealBuffer(sealedParts, Math.max(length, DEFAULT_CAPACITY));
+            // Growing each chunk from a small array would allocate it twice.
+            sealBuffer(sealedParts, Math.max(length, ChunkedBytes.CHUNK_BYTES));
         } else {
             buffer = Arrays.copyOf(buffer, Math.max(requiredCapacity, buffer.length * 2));
         }
     }
 
     private void sealBuffer(List<ChunkedBytes> parts, int nextCapacity) {
-        parts.add(ChunkedBytes.wrapArray(size == buffer.length ? buffer : Arrays.copyOf(buffer, size)));
+        boolean isAlmostFull = size >= buffer.length - buffer.length / 16;
+        parts.add(ChunkedBytes.wrapRange(isAlmostFull ? buffer : Arrays.copyOf(buffer, size), 0, size));
         sealedSize = Math.addExact(sealedSize, size);
         buffer = new byte[nextCapacity];
         size = 0;

@@ -11,6 +11,7 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
 import org.junit.jupiter.api.Test;
 
 class BatchCodecTest {
@@ -57,7 +58,7 @@ class BatchCodecTest {
         for (int bitCount = 1; bitCount <= 64; bitCount++) {
             Batch batch = createBatch(random, 1 + random.nextInt(50), bitCount);
             int[] rows = random.ints(5, 0, batch.rowCount()).toArray();
-            Batch decoded = BatchCodec.decodeRows(BatchCodec.encode(batch), rows, rows.length);
+            Batch decoded = BatchCodec.decodeRows(new WireReader(BatchCodec.encode(batch)), rows, rows.length);
             assertThat(decoded.rowCount()).isEqualTo(rows.length);
             for (int index = 0; index < rows.length; index++) {
                 assertThat(RowOrder.compareRows(decoded, index, batch, rows[index]))

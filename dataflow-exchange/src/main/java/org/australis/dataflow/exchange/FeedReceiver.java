@@ -263,6 +263,10 @@ public final class FeedReceiver {
         inputOriginNanos = Math.max(inputOriginNanos, originNanos);
     }
 
+    public boolean hasResponsiveReplica() {
+        return upstreams.stream().anyMatch(Upstream::isResponsive);
+    }
+
     public boolean areAllReplicasResponsive() {
         return upstreams.stream().allMatch(Upstream::isResponsive);
     }

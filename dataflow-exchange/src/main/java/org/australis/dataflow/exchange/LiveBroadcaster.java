@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * extend the output are sent before the later versions and confirmations of earlier spans.
  */
 public final class LiveBroadcaster {
+    /** Input is announced only if it leads the output by more than {@code max_delay} divided by this. */
+    public static final int MIN_LEAD_DIVISOR = 8;
+
     private static final long HISTORY_BYTES = 512 << 10;
     private static final int CONFIRMATION_BYTES = 96;
 
@@ -204,7 +207,10 @@ public final class LiveBroadcaster {
 
     /** Tells the subscribers of input that is much newer than all output, so that they do not take a delay for a stall. */
     public void announceInput(long originNanos, long maxDelayNanos) {
-        if (originNanos > outputOriginNanos + maxDelayNanos / 3 && originNanos > inputOriginNanos + maxDelayNanos / 8) {
+        // The small delays of many stages add up, so a stage whose output is old reports a smaller lead.
+        boolean isOutputOld = outputOriginNanos < endpoint.monotonicNanos() - maxDelayNanos / 2;
+        if (originNanos > outputOriginNanos + maxDelayNanos / (isOutputOld ? MIN_LEAD_DIVISOR : 3)
+                && originNanos > inputOriginNanos + maxDelayNanos / MIN_LEAD_DIVISOR) {
             inputOriginNanos = originNanos;
             scheduleStatus();
         }

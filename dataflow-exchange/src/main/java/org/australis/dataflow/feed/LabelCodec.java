@@ -68,6 +68,7 @@ public final class LabelCodec {
         writer.writeList(entry.sites(), WireWriter::writeString);
         writer.writeString(entry.fragment());
         writer.writeLong(entry.since());
+        writer.writeBoolean(entry.includesUnknownSites());
     }
 
     static MissingInput readEntry(WireReader reader) {
@@ -77,7 +78,8 @@ public final class LabelCodec {
                 reader.readString(),
                 List.copyOf(reader.readList(WireReader::readString)),
                 reader.readString(),
-                reader.readLong());
+                reader.readLong(),
+                reader.readBoolean());
     }
 
     /** Writes each run of elements that {@code known} has as its length and start, and any other element after a length of 0. */

@@ -28,6 +28,7 @@ public final class ChainMember {
     private final HeadRole head;
     private final WakeupTimer offerTimer;
     private final DemandRule demandRule;
+    private final EarlyRequestRule earlyRequestRule;
 
     /** Null except in the last stage. */
     private final @Nullable HeldOutput result;
@@ -59,8 +60,13 @@ public final class ChainMember {
         stageSender = new LaneSender(context, this::invalidateOffers);
         head = new HeadRole(context, replica, headSender);
         result = context.isLastStage() ? new HeldOutput(context) : null;
+        earlyRequestRule = new EarlyRequestRule(context);
         offerTimer = new WakeupTimer(context.endpoint().environment(), this::requestUpdate);
-        demandRule = new DemandRule(context);
+        demandRule = new DemandRule(
+                context,
+                tree -> Objects.requireNonNull(followers.get(tree.id()))
+                        .getLanes()
+                        .getFrontier());
     }
 
     /** Connects to the replicas that the catalog lists. */
@@ -165,7 +171,8 @@ public final class ChainMember {
     private void requestUpdate() {
         if (!isUpdateScheduled) {
             isUpdateScheduled = true;
-            context.endpoint().scheduler().executeComputation(0, () -> {
+            // If each event waited behind all queued computations, a busy node would apply fewer than a head produces.
+            context.endpoint().scheduler().executeComputation(-context.getRetentionNanos(), () -> {
                 boolean hasMoreEvents = false;
                 try {
                     hasMoreEvents = !isClosed && runUpdate();
@@ -182,12 +189,10 @@ public final class ChainMember {
 
     /** Returns whether some follower has further events to apply. */
     private boolean runUpdate() {
-        if (areOffersStale) {
+        if (areOffersStale && context.getNowNanos() < nextOfferNanos) {
             // Each stage passes a change on to several replicas, so without an interval their number would multiply.
-            if (context.getNowNanos() < nextOfferNanos) {
-                offerTimer.requestWakeup(nextOfferNanos);
-                return false;
-            }
+            offerTimer.requestWakeup(nextOfferNanos);
+        } else if (areOffersStale) {
             nextOfferNanos =
                     context.getNowNanos() + context.endpoint().timeouts().heartbeatIntervalNanos() / 10;
             areOffersStale = false;
@@ -214,7 +219,8 @@ public final class ChainMember {
         List<Route> routes = inputs.getSummary().routes();
         condition = replica.getCondition();
         nextTimeoutCheckNanos = context.getNowNanos() + context.getSlackNanos() / (result == null ? 1 : 4);
-        headOffer = head.updateTrees(routes, condition);
+        List<LaneTree> lateTrees = listTrees(follower -> follower.getLanes().isSlowerThanCorrection(stableFrontier));
+        headOffer = head.updateTrees(routes, lateTrees, condition);
         // The stable lane must not pass the root of an own tree before that tree's offer has arrived here.
         addFollowers(headOffer.trees());
         removeFollowers(follower ->
@@ -228,8 +234,9 @@ public final class ChainMember {
                 routes,
                 listTrees(follower -> !follower.hasEnded()),
                 viableTrees.stream().map(LaneTree::id).toList());
-        LaneMessage.Demand newDemand =
-                result == null ? consumerDemand : demandRule.computeDemand(stageOffer, viableTrees, stableFrontier);
+        LaneMessage.Demand newDemand = result == null
+                ? earlyRequestRule.computeDemand(consumerDemand, inputs.getSummary())
+                : demandRule.computeDemand(stageOffer, viableTrees, lateTrees, stableFrontier);
         if (inputs.getSummary().hasDividedProducers()) {
             newDemand = newDemand.addDemand(LaneMessage.Demand.ALL_TREES);
         }
@@ -282,7 +289,7 @@ public final class ChainMember {
                             context,
                             tree,
                             inputs,
-                            new FollowedLanes(context, tree, program, replica, result),
+                            new FollowedLanes(context, tree, program, replica, result, stageSender::getDemand),
                             stageSender.openLog(id)));
         }
     }

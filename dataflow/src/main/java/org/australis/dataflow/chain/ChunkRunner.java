@@ -50,7 +50,7 @@ final class ChunkRunner {
                         limit,
                         continuesScanSteps ? 0 : rowCount));
         runningPipeline = pipeline.getPipeline();
-        return startComputation(() -> computeChunk(pipeline, input, limit, label, false), cost.estimateNanos(rowCount))
+        return startComputation(() -> computeChunk(pipeline, input, limit, label, false), rowCount)
                 .thenCompose(chunk -> chunk.isPresent()
                         ? CompletableFuture.completedFuture(chunk)
                         : resources
@@ -80,14 +80,14 @@ final class ChunkRunner {
         }
     }
 
-    private CompletableFuture<Optional<Chunk>> startComputation(
-            Supplier<Optional<Chunk>> computation, long estimatedNanos) {
+    private CompletableFuture<Optional<Chunk>> startComputation(Supplier<Optional<Chunk>> computation, int rowCount) {
         long startNanos = context.getNowNanos();
-        if (context.loopBudget().canRunStep(estimatedNanos)) {
+        if (context.loopBudget().canRunStep(cost.estimateNanos(rowCount))) {
             CompletableFuture<Optional<Chunk>> result = CompletableFuture.supplyAsync(computation, Runnable::run);
             context.loopBudget().recordStep(context.getNowNanos() - startNanos);
             return result;
         }
+        long estimatedNanos = cost.estimateTypicalNanos(rowCount);
         WorkerSlots slots = context.resources().liveSlots();
         return slots.canQueueStep(estimatedNanos)
                 ? slots.queueStep(estimatedNanos, computation)

@@ -2,6 +2,7 @@ package org.australis.dataflow.chain;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.australis.core.time.Timestamps;
 
 /** Decides which trees a replica of the last stage uses, and when it requests another. */
@@ -18,32 +19,41 @@ final class DemandRule {
     }
 
     private final ChainContext context;
+    private final ToLongFunction<LaneTree> frontierGetter;
     private final long periodNanos;
     private final boolean hasLongLookback;
+    private final SlowdownDetector slowdown;
     private final Stopwatch blockage = new Stopwatch();
     private final Stopwatch candidateAge = new Stopwatch();
+    private final Stopwatch routeAge = new Stopwatch();
     private final Stopwatch missingHistory = new Stopwatch();
 
-    /** Whether it has lacked a viable tree since it was last current. */
-    private boolean hasLackedTree;
+    /** Whether it has needed a tree with a stable root since it was last current. */
+    private boolean hasLackedHistory;
 
     private List<Route> lastCandidates = List.of();
     private long lastStableFrontier = Timestamps.BEGINNING;
     private long reportedFrontier = Timestamps.BEGINNING;
     private long nextReportNanos = Long.MIN_VALUE;
 
-    DemandRule(ChainContext context) {
+    /** {@code frontierGetter} returns the end of the newest output of a tree. */
+    DemandRule(ChainContext context, ToLongFunction<LaneTree> frontierGetter) {
+        this.frontierGetter = frontierGetter;
         this.context = context;
         periodNanos = context.endpoint().timeouts().sessionTimeoutNanos();
+        slowdown = new SlowdownDetector(periodNanos);
         hasLongLookback = context.hasLongLookback();
     }
 
     /** Keeps the best of {@code viableTrees}, and requests one on a best route of {@code offer} that none of them covers. */
-    LaneMessage.Demand computeDemand(LaneMessage.Offer offer, List<LaneTree> viableTrees, long stableFrontier) {
+    LaneMessage.Demand computeDemand(
+            LaneMessage.Offer offer, List<LaneTree> viableTrees, List<LaneTree> lateTrees, long stableFrontier) {
         List<Route> routes = offer.routes();
         List<LaneTree> advancingTrees =
                 viableTrees.stream().filter(tree -> tree.hasActiveHead(routes)).toList();
-        boolean isBlocked = blockage.checkDuration(offer.timeliness() == Timeliness.BLOCKED, context.getSlackNanos());
+        boolean isSlow = slowdown.checkSlowdown(offer.timeliness(), stableFrontier, context.getNowNanos());
+        boolean isBlocked =
+                blockage.checkDuration(offer.timeliness() == Timeliness.BLOCKED && !isSlow, context.getSlackNanos());
 
         // All replicas choose the same head, and so share a tree.
         List<Route> candidates = routes.stream()
@@ -56,11 +66,14 @@ final class DemandRule {
         // A route that has just appeared may not have arrived through all producers yet.
         boolean isSettled = candidateAge.checkDuration(candidates.equals(lastCandidates), context.getSlackNanos());
         lastCandidates = candidates;
+        // After a split, that of the first chain is about to follow, and earlier stages have already requested its
+        // tree.
+        boolean hasOldRoute =
+                routeAge.checkDuration(routes.stream().anyMatch(Route::isComplete), context.getSlackNanos());
         List<Route> requests = candidates.stream()
-                .filter(route -> route.isComplete() || isSettled)
+                .filter(route -> isSettled || (route.isComplete() && (hasOldRoute || context.findChain(route) == 0)))
                 .toList();
         boolean isLate = offer.timeliness() != Timeliness.CURRENT;
-        hasLackedTree = isLate && (hasLackedTree || !requests.isEmpty());
         boolean needsHistory = missingHistory.checkDuration(
                 hasLongLookback
                         && isBlocked
@@ -69,20 +82,30 @@ final class DemandRule {
                         && advancingTrees.stream().noneMatch(LaneTree::hasStableRoot),
                 periodNanos);
         lastStableFrontier = stableFrontier;
+        hasLackedHistory = isLate && (hasLackedHistory || needsHistory);
         if (isLate && context.getNowNanos() >= nextReportNanos) {
             nextReportNanos = context.getNowNanos() + periodNanos / 3;
             reportedFrontier = Timestamps.add(stableFrontier, 1);
         }
+        List<LaneTree> usedTrees = viableTrees.stream()
+                .filter(tree -> tree.route().isMinimalAmong(routes)
+                        && advancingTrees.stream().noneMatch(other -> canReplace(other, tree)))
+                .toList();
         return new LaneMessage.Demand(
-                viableTrees.stream()
-                        .filter(tree -> tree.route().isMinimalAmong(routes)
-                                && advancingTrees.stream().noneMatch(other -> other.supersedesTree(tree)))
+                usedTrees.stream().map(LaneTree::id).toList(),
+                usedTrees.stream()
+                        .filter(tree -> !lateTrees.contains(tree))
                         .map(LaneTree::id)
-                        .sorted()
                         .toList(),
                 requests,
-                hasLackedTree,
+                hasLackedHistory,
                 needsHistory,
                 isLate ? reportedFrontier : Timestamps.BEGINNING);
+    }
+
+    /** A new tree first warms up, and meanwhile the output of the previous one must continue. */
+    private boolean canReplace(LaneTree replacement, LaneTree tree) {
+        return replacement.supersedesTree(tree)
+                && frontierGetter.applyAsLong(replacement) >= frontierGetter.applyAsLong(tree);
     }
 }

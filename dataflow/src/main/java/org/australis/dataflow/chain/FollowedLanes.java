@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The lanes of one tree at one stage. Their state and output are a function of the tree's events. */
 final class FollowedLanes {
+    /** While the result is this far behind, the delay of a confirmation does not matter to it. */
+    private static final long MIN_DISTANT_LAG = 5 * Timestamps.SECOND;
+
     private static final class Lane {
         final BufferedPipeline pipeline;
         Label label = Label.STABLE;
@@ -43,6 +47,7 @@ final class FollowedLanes {
     private final FragmentProgram program;
     private final LocalReplica replica;
     private final @Nullable HeldOutput result;
+    private final Supplier<LaneMessage.Demand> consumerDemand;
     private final ChunkRunner runner;
     private final OriginTimeline timeline;
     private final Map<Integer, Lane> lanes = new TreeMap<>();
@@ -50,6 +55,7 @@ final class FollowedLanes {
             new PriorityQueue<>(Comparator.comparingLong(PendingOutput::getFrom));
     private long frontier = Timestamps.BEGINNING;
     private Label newestLabel = Label.STABLE;
+    private boolean isNewestOutputLate;
 
     /** Whether the stable lane has passed output before the head confirmed it, and so waited for nothing. */
     private boolean isConfirmationLate;
@@ -60,7 +66,9 @@ final class FollowedLanes {
             LaneTree tree,
             FragmentProgram program,
             LocalReplica replica,
-            @Nullable HeldOutput result) {
+            @Nullable HeldOutput result,
+            Supplier<LaneMessage.Demand> consumerDemand) {
+        this.consumerDemand = consumerDemand;
         this.context = context;
         this.tree = tree;
         this.program = program;
@@ -78,6 +86,11 @@ final class FollowedLanes {
 
     Label getNewestLabel() {
         return newestLabel;
+    }
+
+    /** Returns whether the newest output has missed {@code max_delay}, and is not far ahead of {@code stableFrontier}. */
+    boolean isSlowerThanCorrection(long stableFrontier) {
+        return isNewestOutputLate && frontier < Timestamps.add(stableFrontier, Timeliness.MAX_AWAITED_BACKLOG);
     }
 
     long countStateBytes() {
@@ -161,7 +174,7 @@ final class FollowedLanes {
         return continueStep(lane, step.withRows(output), input, isConfirmable);
     }
 
-    /** A stable lane that is nearly current computes its output, because consumers would have to fetch a confirmed span. */
+    /** A stable lane that is nearly current computes its output, because a confirmation would delay it, unless the result is far behind. */
     private boolean needsConfirmation(Lane lane, LaneEvent.Step step) {
         long stableFrontier = replica.getStableState().getOutputFrontier();
         if (!pendingOutputs.isEmpty() && pendingOutputs.element().getTo() <= stableFrontier) {
@@ -170,10 +183,12 @@ final class FollowedLanes {
         }
         timeline.record(lane.pipeline.getCursor(), step.to(), step.originNanos());
         timeline.advanceClock(context.getNowNanos());
-        return !isConfirmationLate
-                && !replica.isCurrent()
-                && lane.pipeline.getCursor() >= stableFrontier
+        LaneMessage.Demand demand = consumerDemand.get();
+        boolean isResultDistant =
+                demand.isResultLate() && Timestamps.add(demand.resultFrontier(), MIN_DISTANT_LAG) < stableFrontier;
+        boolean isLate = !replica.isCurrent()
                 && (step.originNanos() == OriginTimeline.NO_ORIGIN || timeline.getOverdueFrontier() > stableFrontier);
+        return !isConfirmationLate && lane.pipeline.getCursor() >= stableFrontier && (isLate || isResultDistant);
     }
 
     private void rejectPendingOutputs() {
@@ -209,6 +224,8 @@ final class FollowedLanes {
         if (!step.isWarmUp() && step.to() >= frontier) {
             frontier = step.to();
             newestLabel = lane.label;
+            isNewestOutputLate = step.originNanos()
+                    < context.getNowNanos() - context.query().getEntry().maxDelayNanos();
         }
         return CompletableFuture.completedFuture(step);
     }

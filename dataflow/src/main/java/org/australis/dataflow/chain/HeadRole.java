@@ -3,6 +3,7 @@ package org.australis.dataflow.chain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.australis.core.io.Timeouts;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,10 +15,12 @@ final class HeadRole {
     private static final class OwnTree {
         final LaneTree tree;
         final LocalReplica.TreeDriver driver;
+        final TreeSuspension suspension;
         final long creationNanos;
         long lastUseNanos;
 
-        OwnTree(LaneTree tree, LocalReplica.TreeDriver driver, long creationNanos) {
+        OwnTree(LaneTree tree, LocalReplica.TreeDriver driver, Timeouts timeouts, long creationNanos) {
+            suspension = new TreeSuspension(tree, timeouts, creationNanos);
             this.tree = tree;
             this.driver = driver;
             this.creationNanos = creationNanos;
@@ -52,8 +55,13 @@ final class HeadRole {
         demandTimeoutNanos = context.endpoint().timeouts().sessionTimeoutNanos();
     }
 
-    /** Applies the demand, and returns this head's offer. {@code routes} are those that reach the replica. */
-    LaneMessage.Offer updateTrees(List<Route> routes, LocalReplica.Condition condition) {
+    /**
+     * Applies the demand, and returns this head's offer.
+     *
+     * @param routes those that reach the replica
+     * @param lateTrees those whose output is late already at this replica
+     */
+    LaneMessage.Offer updateTrees(List<Route> routes, List<LaneTree> lateTrees, LocalReplica.Condition condition) {
         isStartPending = false;
         long now = context.getNowNanos();
         closeTrees(own -> own.driver.hasEnded());
@@ -63,16 +71,24 @@ final class HeadRole {
                 && routes.stream().noneMatch(route -> route.headFragment().compareTo(context.fragment()) < 0);
 
         for (Route request : demand.requests()) {
-            if (isHead && request.hasSameHead(ownRoute)) {
+            // A head that is too slow for its stable lane would be so for a tree.
+            if (isHead
+                    && condition.timeliness() != Timeliness.DELAYED
+                    && request.hasSameHead(ownRoute)
+                    && !hasLateTree(request, demand, lateTrees)) {
                 findOrStartTree(request, false);
             }
         }
         for (OwnTree own : trees) {
             boolean isMain = own.equals(mainTree);
             boolean isUsed = demand.usedTreeIds().contains(own.tree.id()) && (isMain || demand.isResultLate());
-            own.lastUseNanos = isUsed ? now : own.lastUseNanos;
+            boolean isRequested = !own.tree.hasStableRoot() && demand.requests().contains(own.tree.route());
+            boolean isLate = lateTrees.contains(own.tree);
+            own.lastUseNanos = isUsed || (isRequested && isLate) ? now : own.lastUseNanos;
+            boolean isSuspended = own.suspension.checkSuspension(demand, condition.lacksInput(), now);
             own.driver.setDemand(
-                    isMain || isUsed || demand.requests().contains(own.tree.route()), demand.resultFrontier());
+                    !isSuspended && (isUsed || isRequested || (isMain && !(isLate && trees.size() > 1))),
+                    demand.resultFrontier());
         }
         closeTrees(own -> !own.equals(mainTree) && now - own.lastUseNanos > demandTimeoutNanos);
         return new LaneMessage.Offer(
@@ -95,6 +111,16 @@ final class HeadRole {
         closeTrees(_ -> true);
     }
 
+    /** Returns whether a tree that can serve {@code route} has late output. That of a further tree would be as late. */
+    private boolean hasLateTree(Route route, LaneMessage.Demand demand, List<LaneTree> lateTrees) {
+        return trees.stream()
+                .map(own -> own.tree)
+                .anyMatch(tree -> (!tree.hasStableRoot() && tree.route().equals(route) && lateTrees.contains(tree))
+                        || (tree.route().coversRoute(route)
+                                && demand.usedTreeIds().contains(tree.id())
+                                && !demand.timelyTreeIds().contains(tree.id())));
+    }
+
     private void updateMainTree(LocalReplica.Condition condition, LaneMessage.Demand demand) {
         if (!context.fragment().equals(PlanFragment.FIRST)
                 || condition.timeliness() == Timeliness.CURRENT
@@ -102,7 +128,7 @@ final class HeadRole {
             mainTree = null;
             isMainTreeAbandoned = false;
         } else if (mainTree == null || !trees.contains(mainTree)) {
-            isMainTreeAbandoned &= !(demand.needsHistory() && condition.lacksInput());
+            isMainTreeAbandoned &= !(demand.needsHistory() && replica.hasUnreachableStream());
             mainTree = condition.timeliness() == Timeliness.BLOCKED && !isMainTreeAbandoned
                     ? findOrStartTree(ownRoute, true)
                     : null;
@@ -120,18 +146,27 @@ final class HeadRole {
         for (OwnTree own : trees) {
             if (own.tree.route().equals(route)
                     && own.tree.hasStableRoot() == hasStableRoot
-                    && now - own.creationNanos <= (hasStableRoot ? context.getSlackNanos() : demandTimeoutNanos)) {
+                    && (now - own.creationNanos <= (hasStableRoot ? context.getSlackNanos() : demandTimeoutNanos)
+                            || (hasStableRoot
+                                    && sender.getDemand().timelyTreeIds().contains(own.tree.id())))) {
                 return own;
             }
         }
         long id = context.endpoint().environment().random().nextLong();
-        LocalReplica.TreeDriver driver = replica.tryStartTree(hasStableRoot, sender.openLog(id));
+        LocalReplica.TreeDriver driver = replica.tryStartTree(
+                hasStableRoot,
+                scan -> context.graph().reachesResult(scan, route.omittedFragments()),
+                sender.openLog(id));
         if (driver == null) {
             sender.closeLog(id);
             isStartPending = true;
             return null;
         }
-        trees.add(new OwnTree(new LaneTree(id, route, hasStableRoot, driver.getRootTime()), driver, now));
+        trees.add(new OwnTree(
+                new LaneTree(id, route, hasStableRoot, driver.getRootTime()),
+                driver,
+                context.endpoint().timeouts(),
+                now));
         LOG.debug("{} starts {}", context.query().getEntry().name(), trees.getLast().tree);
         return trees.getLast();
     }

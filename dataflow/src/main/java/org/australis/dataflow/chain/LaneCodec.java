@@ -53,6 +53,7 @@ final class LaneCodec {
             case DEMAND ->
                 new LaneMessage.Demand(
                         reader.readList(WireReader::readLong),
+                        reader.readList(WireReader::readLong),
                         reader.readList(Route::read),
                         reader.readBoolean(),
                         reader.readBoolean(),
@@ -84,6 +85,7 @@ final class LaneCodec {
             case LaneMessage.Demand demand -> {
                 MessageHeader.writeType(writer, Type.DEMAND);
                 writer.writeList(demand.usedTreeIds(), WireWriter::writeLong);
+                writer.writeList(demand.timelyTreeIds(), WireWriter::writeLong);
                 writer.writeList(demand.requests(), (_, route) -> route.write(writer));
                 writer.writeBoolean(demand.needsAllTrees());
                 writer.writeBoolean(demand.needsHistory());

@@ -14,21 +14,27 @@ sealed interface LaneMessage {
     /**
      * What the replicas of the last stage need, as far as the consumer knows. It holds until the next one.
      *
+     * @param timelyTreeIds those of {@code usedTreeIds} that are worth their processing time even if no input is absent
      * @param requests the routes on which they need a new tree with an empty root
      * @param needsAllTrees whether the producers must also run the trees of the other chains
-     * @param needsHistory whether they have only trees with an empty root, and no correction is under way
+     * @param needsHistory whether they have only trees with an empty root, and their stable output stands still
      * @param resultFrontier just after a recent stable frontier of the last stage while that is late, or else {@code BEGINNING}
      */
     record Demand(
             List<Long> usedTreeIds,
+            List<Long> timelyTreeIds,
             List<Route> requests,
             boolean needsAllTrees,
             boolean needsHistory,
             long resultFrontier)
             implements LaneMessage {
-        static final Demand NONE = new Demand(List.of(), List.of(), false, false, Timestamps.BEGINNING);
+        static final Demand NONE = new Demand(List.of(), List.of(), List.of(), false, false, Timestamps.BEGINNING);
 
-        static final Demand ALL_TREES = new Demand(List.of(), List.of(), true, false, Timestamps.BEGINNING);
+        static final Demand ALL_TREES = new Demand(List.of(), List.of(), List.of(), true, false, Timestamps.BEGINNING);
+
+        static Demand createRequest(List<Route> routes) {
+            return new Demand(List.of(), List.of(), routes, false, false, Timestamps.BEGINNING);
+        }
 
         boolean isResultLate() {
             return resultFrontier != Timestamps.BEGINNING;
@@ -36,10 +42,8 @@ sealed interface LaneMessage {
 
         Demand addDemand(Demand other) {
             return new Demand(
-                    Stream.concat(usedTreeIds.stream(), other.usedTreeIds.stream())
-                            .distinct()
-                            .sorted()
-                            .toList(),
+                    mergeIds(usedTreeIds, other.usedTreeIds),
+                    mergeIds(timelyTreeIds, other.timelyTreeIds),
                     Stream.concat(requests.stream(), other.requests.stream())
                             .distinct()
                             .sorted(Comparator.comparing(Route::toString))
@@ -47,6 +51,13 @@ sealed interface LaneMessage {
                     needsAllTrees || other.needsAllTrees,
                     needsHistory || other.needsHistory,
                     Math.max(resultFrontier, other.resultFrontier));
+        }
+
+        private static List<Long> mergeIds(List<Long> first, List<Long> second) {
+            return Stream.concat(first.stream(), second.stream())
+                    .distinct()
+                    .sorted()
+                    .toList();
         }
     }
 

@@ -34,7 +34,8 @@ final class LaneSender {
         }
 
         void onMessage(LaneMessage message) {
-            if (message instanceof LaneMessage.Demand newDemand) {
+            // A peer passes on no event, and its demand may be stale by the time it arrives.
+            if (message instanceof LaneMessage.Demand newDemand && !isPeer()) {
                 demand = newDemand;
                 updateDemand();
             } else if (message

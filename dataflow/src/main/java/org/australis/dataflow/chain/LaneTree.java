@@ -19,8 +19,11 @@ record LaneTree(long id, Route route, boolean hasStableRoot, long rootTime) {
         if (hasStableRoot != other.hasStableRoot) {
             return hasStableRoot;
         }
-        return route.hasSameHead(other.route)
-                && (hasStableRoot ? rootTime > other.rootTime : rootTime < other.rootTime);
+        if (hasStableRoot) {
+            return route.hasSameHead(other.route) && rootTime > other.rootTime;
+        }
+        // Routes return one by one, so one need can cause requests to several heads.
+        return rootTime == other.rootTime ? id < other.id : rootTime < other.rootTime;
     }
 
     /** Returns whether one of {@code routes} begins at its head, which otherwise has no input or has left the role to an earlier fragment. */

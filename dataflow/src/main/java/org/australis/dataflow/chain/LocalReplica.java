@@ -1,6 +1,7 @@
 package org.australis.dataflow.chain;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.australis.core.time.Span;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.stage.StableState;
@@ -38,6 +39,9 @@ public interface LocalReplica {
 
     Condition getCondition();
 
+    /** Returns whether no reachable member has had the new input of some stream for a session timeout. */
+    boolean hasUnreachableStream();
+
     /** See {@link ChainMember#isCurrent}. */
     boolean isCurrent();
 
@@ -47,9 +51,13 @@ public interface LocalReplica {
     /** The result of {@link ChainMember#findRootLimit} or {@link ChainMember#findPeerFrontier} may have risen. */
     void resumeStableLane();
 
-    /** Starts lanes that append their events to {@code log}. Returns null if the root is not available now. */
+    /**
+     * Starts lanes that append their events to {@code log}. Returns null if the root is not available now.
+     *
+     * @param scanFilter selects the scans of a tree with an empty root, by index
+     */
     @Nullable
-    TreeDriver tryStartTree(boolean hasStableRoot, EventLog log);
+    TreeDriver tryStartTree(boolean hasStableRoot, IntPredicate scanFilter, EventLog log);
 
     /** Keeps the complete input of {@code span}, which need not be fetched if the producers confirm it. */
     void addPendingInput(Span span, Label label, List<LaneEvent.Rows> input);

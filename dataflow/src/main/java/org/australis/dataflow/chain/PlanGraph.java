@@ -60,6 +60,14 @@ public record PlanGraph(QueryPlan plan) {
         return stage;
     }
 
+    /** Returns whether the rows of {@code scan} pass no stage of which all partitions are among {@code omittedFragments}. */
+    boolean reachesResult(int scan, List<PlanFragment> omittedFragments) {
+        int consumer = findConsumer(new QueryPlan.StageInput(true, scan));
+        return IntStream.range(0, plan.stages().size())
+                .noneMatch(stage ->
+                        dependsOn(stage, consumer) && omittedFragments.containsAll(listFragments(IntStream.of(stage))));
+    }
+
     /** Returns whether {@code stage} is {@code other}, or reads its output directly or indirectly. */
     boolean dependsOn(int stage, int other) {
         return stage == other || streamProducerStages(stage).anyMatch(producer -> dependsOn(producer, other));

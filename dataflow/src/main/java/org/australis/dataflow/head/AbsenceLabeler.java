@@ -140,10 +140,10 @@ final class AbsenceLabeler {
                 for (StreamSpans.Run run : absentRuns) {
                     since = run.from() < since && run.streams().intersects(region.streams()) ? run.from() : since;
                 }
-                entries.add(describeStreams(MissingInput.Cause.ABSENT, key.index(), region, absentStreams, since));
+                entries.add(describeStreams(MissingInput.Cause.ABSENT, key, region, absentStreams, since));
             } else if (key.uncommittedStreams().intersects(region.streams())) {
-                entries.add(describeStreams(
-                        MissingInput.Cause.UNCOMMITTED, key.index(), region, key.uncommittedStreams(), from));
+                entries.add(
+                        describeStreams(MissingInput.Cause.UNCOMMITTED, key, region, key.uncommittedStreams(), from));
             }
         }
         key.unreadSiteStarts()
@@ -156,16 +156,22 @@ final class AbsenceLabeler {
         return MissingInputs.merge(entries);
     }
 
+    /** Only a committed frontier of {@code region} shows that its partition has no fence that the head has not received. */
     private static MissingInput describeStreams(
-            MissingInput.Cause cause, StreamIndex index, StreamIndex.Region region, BitSet streams, long since) {
+            MissingInput.Cause cause, Key key, StreamIndex.Region region, BitSet streams, long since) {
         BitSet selected = StreamSets.computeIntersection(region.streams(), streams);
         return new MissingInput(
                 cause,
                 region.table(),
                 region.name(),
-                selected.equals(region.streams()) ? region.siteNames() : index.listSiteNames(selected),
+                selected.equals(region.streams())
+                        ? region.siteNames()
+                        : key.index().listSiteNames(selected),
                 "",
-                since);
+                since,
+                key.index().hasUnknownStreams(selected)
+                        || StreamSets.isSubset(
+                                region.knownStreams(), StreamSets.computeUnion(streams, key.uncommittedStreams())));
     }
 
     /** An entry that continues one of the last label keeps its start, which may be before the lookback. */

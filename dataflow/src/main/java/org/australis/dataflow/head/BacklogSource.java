@@ -7,6 +7,9 @@ interface BacklogSource {
     /** Returns whether the lane begins no step, because it will install the state of a peer. */
     boolean isStandby();
 
+    /** Returns the stable frontier of the replica that replays the backlog. */
+    long getReplayFrontier();
+
     /** Returns whether the lane takes its next step from {@link #readSlice}. It may end a step that waits for input. */
     boolean updateReader();
 

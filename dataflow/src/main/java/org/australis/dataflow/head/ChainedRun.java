@@ -1,10 +1,12 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.ChainHost;
@@ -56,9 +58,11 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     private final ProducerFeeds producers;
     private final ChainMember member;
     private final HeadProgram scanProgram;
+    private final int ownScanCount;
     private final boolean hasProducers;
     private final boolean isLastStage;
     private final List<ScanLanes> trees = new ArrayList<>();
+    private final TimelinessRule timelinessRule = new TimelinessRule();
     private boolean hasScanInput;
 
     /** Whether the stable lane must pause between two steps, so that a tree can fork its scans. */
@@ -81,7 +85,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
                 .getProgram()
                 .omitStage(new PlanGraph(query.getEntry().plan()));
         isLastStage = fragment.stage() == query.getEntry().stages().size() - 1;
-        hasProducers = !query.getStage(fragment.stage()).inputs().stream().allMatch(QueryPlan.StageInput::scan);
+        List<QueryPlan.StageInput> inputs = query.getStage(fragment.stage()).inputs();
+        ownScanCount = (int) inputs.stream().filter(QueryPlan.StageInput::scan).count();
+        hasProducers = ownScanCount < inputs.size();
     }
 
     @Override
@@ -244,19 +250,40 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     private Timeliness getTimeliness() {
         if (!lanes.isStableLaneLate()) {
+            timelinessRule.reset();
             return super.isBehind() ? Timeliness.DELAYED : Timeliness.CURRENT;
         }
-        long overdueFrontier = union.getTimeline().getOverdueFrontier();
+        if (driver.getPolicy().wasRecentlyStarved()) {
+            timelinessRule.recordStarvation();
+        }
         Lane stable = lanes.getStableLane();
-        return lacksInput()
-                        || stable.getState() == Lane.State.FETCHING
-                        || Timestamps.add(stable.getFrontier(), LaneSet.HORIZON) < overdueFrontier
-                ? Timeliness.BLOCKED
-                : Timeliness.DELAYED;
+        return timelinessRule.classifyLateness(
+                getNowNanos(),
+                stable.getFrontier(),
+                union.getTimeline().getOverdueFrontier(),
+                lacksInput() || stable.getState() == Lane.State.FETCHING,
+                lacksInput() && driver.isStableLaneBlocked());
     }
 
     private boolean lacksInput() {
         return union.getStableFrontier() < union.getTimeline().getOverdueFrontier();
+    }
+
+    @Override
+    public boolean hasUnreachableStream() {
+        OriginTimeline timeline = union.getTimeline();
+        long dueFrontier = timeline.getOverdueFrontier();
+        long earlierFrontier = timeline.findLastSentBy(
+                timeline.getLiveFrom(),
+                getNowNanos() - context.environment().timeouts().sessionTimeoutNanos());
+        return lacksInput()
+                && findUnavailableStreams(dueFrontier)
+                        .intersects(findUnavailableStreams(Math.min(earlierFrontier, dueFrontier)));
+    }
+
+    /** Returns the streams of which no reachable member has the instant before {@code end}. */
+    private BitSet findUnavailableStreams(long end) {
+        return union.findCoverage(Timestamps.subtract(end, 1), end).unavailable();
     }
 
     private boolean hasAllInput() {
@@ -274,7 +301,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     @Override
-    public @Nullable TreeDriver tryStartTree(boolean hasStableRoot, EventLog log) {
+    public @Nullable TreeDriver tryStartTree(boolean hasStableRoot, IntPredicate scanFilter, EventLog log) {
         LaneState stable = states.getStableState();
 
         OriginTimeline timeline = union.getTimeline();
@@ -289,7 +316,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         LaneOperators root = hasStableRoot
                 ? stable.getOperators().forkScans(scanProgram, outputFrom)
                 : LaneOperators.createEmpty(
-                        scanProgram, outputFrom, Timestamps.subtract(outputFrom, getWarmUpDuration()));
+                        scanProgram.selectScans(scanFilter),
+                        outputFrom,
+                        Timestamps.subtract(outputFrom, getWarmUpDuration()));
         trees.removeIf(ScanLanes::hasEnded);
         trees.add(new ScanLanes(this, root, outputFrom, hasStableRoot, log));
         return trees.getLast();
@@ -354,10 +383,12 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     @Nullable
     List<MissingInput> findStallCause() {
         List<@Nullable List<MissingInput>> causes = new ArrayList<>();
+        hasScanInput = false;
         if (union.getInputs().hasOpenEventScan()) {
-            causes.add(super.findStallCause());
+            hasScanInput = List.of().equals(super.findStallCause());
+            // The input of another stage's scan reaches the result only through that stage, which reports it.
+            causes.add(union.getInputs().findStallCause(getStableState().getOutputFrontier(), ownScanCount));
         }
-        hasScanInput = causes.contains(List.<MissingInput>of());
         if (producers.getStableFrontier() != Timestamps.END) {
             causes.add(producers.findStallCause());
         }

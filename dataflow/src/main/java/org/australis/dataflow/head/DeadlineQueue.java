@@ -29,6 +29,9 @@ final class DeadlineQueue {
 
     private final NavigableMap<Long, LiveSpan> laggingSpansByStart = new TreeMap<>();
 
+    /** The start of the last live span that continued no live input. What precedes it in its streams was sent as backlog. */
+    private long backlogEnd = Timestamps.BEGINNING;
+
     DeadlineQueue(long deadlineNanos) {
         timeline = new OriginTimeline(deadlineNanos);
     }
@@ -46,6 +49,11 @@ final class DeadlineQueue {
                 : timeline.findOrigin(time);
     }
 
+    /** Returns whether recent input follows a backlog that contains {@code time}, whenever another source has last sent that time. */
+    boolean isBacklog(long time) {
+        return time < backlogEnd && timeline.findOrigin(backlogEnd) != OriginTimeline.NO_ORIGIN;
+    }
+
     void addLiveSpan(BitSet streams, long from, long to, long originNanos) {
         arrivals.add(new LiveSpan(streams, from, to, originNanos));
     }
@@ -56,6 +64,9 @@ final class DeadlineQueue {
         // live.
         timeline.advanceClock(nowNanos);
         for (LiveSpan span : arrivals) {
+            if (span.from() > timeline.getLiveFrontier() && span.to() != Timestamps.END) {
+                backlogEnd = span.from();
+            }
             timeline.record(span.from(), span.to(), span.originNanos());
             if (span.originNanos() > nowNanos - timeline.getDeadlineNanos()) {
                 lanes.recordLiveInput(span.streams(), span.to());

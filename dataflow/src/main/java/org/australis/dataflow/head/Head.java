@@ -278,6 +278,7 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
                         <= getNowNanos() - query.getEntry().maxDelayNanos()
                 && (frontier < union.getStableFrontier()
                         || lanes.isStableLaneLate()
+                        || union.getDeadlines().isBacklog(frontier)
                         || (frontier == restoredFrontier && frontier != Timestamps.BEGINNING));
     }
 

@@ -25,6 +25,6 @@ record HeadContext(
 
     /** Returns the context of another head. */
     HeadContext withNewTicker() {
-        return new HeadContext(environment, resources, new HeadTicker(environment), loopBudget, admission, input);
+        return new HeadContext(environment, resources, ticker.createSibling(environment), loopBudget, admission, input);
     }
 }

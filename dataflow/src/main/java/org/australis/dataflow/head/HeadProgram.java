@@ -2,6 +2,7 @@ package org.australis.dataflow.head;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.PlanFragment;
@@ -27,12 +28,14 @@ final class HeadProgram {
     private final int partition;
     private final List<Scan> scans;
     private final boolean runsStage;
+    private final long maxLookback;
 
     private HeadProgram(FragmentProgram stage, int partition, List<Scan> scans, boolean runsStage) {
         this.stage = stage;
         this.partition = partition;
         this.scans = scans;
         this.runsStage = runsStage;
+        maxLookback = scans.stream().mapToLong(Scan::lookback).reduce(stage.lookback(), Math::max);
     }
 
     /** Returns the program of {@code fragment}, whose operators are {@code stage}. It runs only the scans that the stage reads. */
@@ -62,6 +65,15 @@ final class HeadProgram {
                                 scan.index(), scan.program(), scan.grid(), -1, graph.computeLookback(scan.index())))
                         .toList(),
                 false);
+    }
+
+    /** Returns a program with only the scans whose index passes {@code filter}. */
+    HeadProgram selectScans(IntPredicate filter) {
+        return new HeadProgram(
+                stage,
+                partition,
+                scans.stream().filter(scan -> filter.test(scan.index())).toList(),
+                runsStage);
     }
 
     FragmentProgram getStage() {
@@ -106,6 +118,6 @@ final class HeadProgram {
     }
 
     long getMaxLookback() {
-        return scans.stream().mapToLong(Scan::lookback).reduce(stage.lookback(), Math::max);
+        return maxLookback;
     }
 }

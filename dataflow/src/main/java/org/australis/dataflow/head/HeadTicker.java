@@ -5,7 +5,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
-import org.australis.dataflow.step.WakeupTimer;
 
 /** Runs the updates of one head, at a limited rate. A head that requests none costs nothing. */
 final class HeadTicker {
@@ -14,16 +13,27 @@ final class HeadTicker {
     private final Clock clock;
     private final Scheduler scheduler;
     private final long minIntervalNanos;
-    private final WakeupTimer timer;
+    private final TickTimer timer;
+    private final TickTimer.Wakeup wakeup;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private long nextTickNanos = Long.MIN_VALUE;
     private boolean isTickQueued;
 
     HeadTicker(Environment environment) {
+        this(environment, new TickTimer(environment));
+    }
+
+    private HeadTicker(Environment environment, TickTimer timer) {
         clock = environment.clock();
         scheduler = environment.scheduler();
         minIntervalNanos = environment.timeouts().heartbeatIntervalNanos() / TICKS_PER_HEARTBEAT;
-        timer = new WakeupTimer(environment, this::queueTick);
+        this.timer = timer;
+        wakeup = timer.createWakeup(this::queueTick);
+    }
+
+    /** Returns the ticker of another head of the node. */
+    HeadTicker createSibling(Environment environment) {
+        return new HeadTicker(environment, timer);
     }
 
     void addListener(Runnable listener) {
@@ -47,13 +57,13 @@ final class HeadTicker {
         if (dueNanos <= clock.monotonicNanos()) {
             queueTick();
         } else {
-            timer.requestWakeup(dueNanos);
+            wakeup.requestAt(dueNanos);
         }
     }
 
     /** A tick is a computation, so that commits and heartbeats run between those of different heads. */
     private void queueTick() {
-        timer.cancel();
+        wakeup.cancel();
         isTickQueued = true;
         scheduler.executeComputation(0, () -> {
             isTickQueued = false;

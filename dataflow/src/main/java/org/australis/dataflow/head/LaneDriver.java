@@ -65,7 +65,7 @@ final class LaneDriver implements StepExecutor.Listener {
         executor = new StepExecutor(context, this);
         states = new LaneStates(union, program, state, context.resources().memory(), executor, clock.monotonicNanos());
         lanes = states.getLanes();
-        policy = new StepPolicy(context.environment(), lanes, union.getDeadlines(), outputGrid);
+        policy = new StepPolicy(context.environment(), lanes, union.getDeadlines(), outputGrid, program.runsStage());
         confirmer = new OutputConfirmer(context.environment().timeouts(), states, union, output, scanErrors);
     }
 
@@ -139,11 +139,7 @@ final class LaneDriver implements StepExecutor.Listener {
             long resultFrontier =
                     union.getHooks().getResultFrontier(lanes.getStableLane().getFrontier());
             if (resultFrontier != Timestamps.BEGINNING) {
-                policy.monitorCatchUp(
-                        resultFrontier,
-                        isStandby() ? Timestamps.BEGINNING : union.getStableFrontier(),
-                        executor.getLiveNanos(),
-                        union.getHooks().isReplayWaiting(lanes.getStableLane()));
+                monitorCatchUp(resultFrontier);
             }
             boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {
@@ -152,7 +148,7 @@ final class LaneDriver implements StepExecutor.Listener {
                         advanceLane(lane);
                     }
                 }
-                if (isClosed || !lanes.tryForkLane(now, isFullUpdate)) {
+                if (isClosed || !policy.allowsForks() || !lanes.tryForkLane(now, isFullUpdate)) {
                     policy.recordUpdate();
                     return;
                 }
@@ -246,6 +242,18 @@ final class LaneDriver implements StepExecutor.Listener {
     @Override
     public void onIdle() {
         updateLanes();
+    }
+
+    private void monitorCatchUp(long resultFrontier) {
+        if (replay != null && replay.isStandby()) {
+            policy.monitorPeerCatchUp(replay.getReplayFrontier(), union.getStableFrontier(), executor.getLiveNanos());
+        } else {
+            policy.monitorCatchUp(
+                    resultFrontier,
+                    union.getStableFrontier(),
+                    executor.getLiveNanos(),
+                    union.getHooks().isReplayWaiting(lanes.getStableLane()));
+        }
     }
 
     private void runStateWaiters() {
@@ -411,8 +419,10 @@ final class LaneDriver implements StepExecutor.Listener {
     }
 
     private void publishOutput(LaneState state, EncodedBucket bucket, ErrorCounts errors) {
-        long originNanos =
-                findOrigin(bucket.bucket(), output.getFeeds().getFirst().getLiveFrontier());
+        long originNanos = isStable(state.getLane())
+                        && union.getDeadlines().isBacklog(bucket.bucket().to() - 1)
+                ? OriginTimeline.NO_ORIGIN
+                : findOrigin(bucket.bucket(), output.getFeeds().getFirst().getLiveFrontier());
         newestOutputOriginNanos = Math.max(newestOutputOriginNanos, originNanos);
         if (isStable(state.getLane())) {
             state.setErrorCount(state.getErrorCount() + errors.stageErrorCount());

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>If live input is past its deadline and no lane has read it, the foremost lane that has not passed it is forked.
  *   <li>If that lane is more than {@link #HORIZON} behind, the fork skips to at most that long before the input.
  *   <li>A lane that reaches a later lane replaces it, if it lacks nothing that the other has read within the lookback.
+ *   <li>The lane behind the foremost one ends once the input that only it has read has left its lookback.
  * </ul>
  */
 final class LaneSet {
@@ -70,6 +71,9 @@ final class LaneSet {
     private long failedStepEnd = Timestamps.BEGINNING;
     private int nextLaneNumber = 1;
 
+    /** The foremost lane has had all input from this time on that a trailing lane has read. */
+    private long revisedInputEnd = Timestamps.BEGINNING;
+
     /** The time before which the forks behind the foremost lane have used up their share of the steps. */
     private long nextTrailingForkNanos = Long.MIN_VALUE;
 
@@ -83,6 +87,10 @@ final class LaneSet {
         this.listener = listener;
         lanes = List.of(new Lane(lookback, cursor, outputFrom));
         lastCurrentNanos = nowNanos;
+    }
+
+    long getLookback() {
+        return lookback;
     }
 
     List<Lane> getSnapshots() {
@@ -194,6 +202,9 @@ final class LaneSet {
             return;
         }
         BitSet readStreams = StreamSets.computeDifference(input.getStreams(), lane.getOmittedStreams());
+        if (!lane.equals(getForemostLane()) && !readInput.hasRunWith(readStreams, previousFrontier, to)) {
+            revisedInputEnd = Math.max(revisedInputEnd, to);
+        }
         readInput.addSpan(readStreams, previousFrontier, to);
         overdueInput.removeSpan(readStreams, previousFrontier, to);
         for (Lane other : listTentativeLanes()) {
@@ -207,7 +218,9 @@ final class LaneSet {
             }
         }
         setLanes(getStableLane(), listTentativeLanes());
-        if (lookback > SNAPSHOT_INTERVAL && lane.equals(getForemostLane())) {
+        if (isRepeatingOutput(lane, readStreams)) {
+            discardLane(lane);
+        } else if (lookback > SNAPSHOT_INTERVAL && lane.equals(getForemostLane())) {
             takeDueSnapshot(lane, nowNanos);
         }
     }
@@ -288,6 +301,18 @@ final class LaneSet {
         // Input that has waited this long for a trailing lane is backlog.
         overdueInput.removeBefore(Timestamps.subtract(getForemostLane().getFrontier(), HORIZON));
         return tryForkHistoryLane(nowNanos);
+    }
+
+    /** Returns whether a trailing lane that reads {@code readStreams} could only repeat the output of the foremost lane. */
+    private boolean isRepeatingOutput(Lane lane, BitSet readStreams) {
+        Lane foremost = getForemostLane();
+        return lanes.size() > 2
+                && lane.equals(lanes.get(lanes.size() - 2))
+                && lane.getLookbackStart() >= revisedInputEnd
+                && lane.getCursor() >= lane.getDueEnd()
+                && foremost.getCursor() == foremost.getFrontier()
+                && !foremost.getOmittedStreams().intersects(readStreams)
+                && readInput.hasRunWith(readStreams, lane.getFrontier(), foremost.getFrontier());
     }
 
     /** Streams that one fault ends at different times each leave a blocked lane. Those would all fetch the backlog after healing. */
@@ -431,6 +456,7 @@ final class LaneSet {
             return false;
         }
         nextLaneNumber++;
+        revisedInputEnd = Math.max(revisedInputEnd, fork.outputFrom());
         if (parent.equals(getForemostLane())) {
             lastCurrentNanos = nowNanos;
         } else {

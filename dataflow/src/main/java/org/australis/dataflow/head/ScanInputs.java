@@ -208,9 +208,16 @@ final class ScanInputs {
     /** Returns why no input arrives, an empty list if some does, or null while that is not known. */
     @Nullable
     List<MissingInput> findStallCause(long since) {
+        return findStallCause(since, readers.size());
+    }
+
+    /** Like {@link #findStallCause(long)} for the first {@code portCount} ports, or for all if those have no open event scan. */
+    @Nullable
+    List<MissingInput> findStallCause(long since, int portCount) {
+        int endPort = IntStream.range(0, portCount).anyMatch(this::isOpenEventScan) ? portCount : readers.size();
         boolean isKnown = true;
         List<MissingInput> causes = new ArrayList<>();
-        for (int port = 0; port < readers.size(); port++) {
+        for (int port = 0; port < endPort; port++) {
             if (isOpenEventScan(port)) {
                 List<MissingInput> cause = readers.get(port).findStallCause();
                 if (cause == null) {

@@ -34,6 +34,7 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
     private final List<Integer> scanPorts;
 
     private final long scanLookback;
+    private final boolean areAllScansStateful;
 
     /** Whether jobs run the stage too, because its warm-up is a small part of a job. */
     private final boolean includesStage;
@@ -72,6 +73,8 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
                 .max()
                 .orElse(0);
         includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.BASE_JOB_DURATION / 10;
+        areAllScansStateful = stage.inputs().stream()
+                .allMatch(scan -> query.getScan(scan.index()).lookback() > 0);
         minBacklogDuration = timeouts.sessionTimeoutNanos();
         retryDelayNanos = timeouts.retryIntervalNanos();
         role = service.getRoles()
@@ -81,6 +84,11 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
     @Override
     public boolean isStandby() {
         return role.isStandby();
+    }
+
+    @Override
+    public long getReplayFrontier() {
+        return role.getReplayFrontier();
     }
 
     /** See {@link ReplayRole#findCopySource}. */
@@ -192,11 +200,11 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
     }
 
     /**
-     * Returns the shortest backlog for which the lane turns to jobs. They repeat the open windows of its scans. If they run only stateless
-     * scans, they save it no more than fetches, and pass each row on a second time.
+     * Returns the shortest backlog for which the lane turns to jobs. They repeat the open windows of its scans. For a stateless scan,
+     * they save it no more than fetches, and pass each row on a second time.
      */
     private long findMinInitialBacklog() {
-        return includesStage || scanLookback > 0 ? Math.max(minBacklogDuration, scanLookback) : 3 * LaneSet.HORIZON;
+        return includesStage || areAllScansStateful ? Math.max(minBacklogDuration, scanLookback) : 3 * LaneSet.HORIZON;
     }
 
     /** Returns whether the input at {@code from} is unreachable, or neither committed nor about to commit. */

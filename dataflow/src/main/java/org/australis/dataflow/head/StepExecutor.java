@@ -35,7 +35,7 @@ final class StepExecutor {
         void onIdle();
     }
 
-    private record WorkerRun(LaneOperators operators, long startNanos) {}
+    private record WorkerRun(LaneOperators operators, long startNanos, boolean isBacklog) {}
 
     private record Result(Optional<LaneStep.Chunk> chunk, long durationNanos) {}
 
@@ -78,10 +78,10 @@ final class StepExecutor {
         return workerRuns.containsKey(state);
     }
 
-    /** Returns for how long a worker has used the operators of {@code state}, or 0. */
+    /** Returns for how long a worker has used the operators of {@code state} for recent input, or 0. A thread of low priority may only be waiting for a core. */
     long getRunningNanos(LaneState state) {
         WorkerRun run = workerRuns.get(state);
-        return run == null ? 0 : clock.monotonicNanos() - run.startNanos();
+        return run == null || run.isBacklog() ? 0 : clock.monotonicNanos() - run.startNanos();
     }
 
     /** Returns the time that steps over recent input have taken on the event loop since the last call. */
@@ -183,9 +183,10 @@ final class StepExecutor {
             Request request, Function<Supplier<Result>, CompletableFuture<Result>> worker, boolean allowsLargeOutput) {
         int rowCount = request.step.getRowCount();
         LaneState state = request.step.getState();
-        workerRuns.put(state, new WorkerRun(state.getOperators(), clock.monotonicNanos()));
+        workerRuns.put(
+                state, new WorkerRun(state.getOperators(), clock.monotonicNanos(), request.priority.isBacklog()));
         Consumer<Supplier<Result>> finisher = outcome -> {
-            liveWorkerNanos += request.priority.isBacklog() ? 0 : getRunningNanos(state);
+            liveWorkerNanos += getRunningNanos(state);
             workerRuns.remove(state);
             finishChunk(request, rowCount, outcome);
         };

@@ -13,6 +13,9 @@ final class StepPolicy {
     /** Steps are paced only if the deadline is at least this many heartbeat intervals. */
     private static final int MIN_DEADLINE_HEARTBEAT_COUNT = 8;
 
+    /** Tentative output is confirmed one lookback after healing. Up to this lookback, that ends a correction soon enough. */
+    private static final long MAX_AWAITED_LOOKBACK = 8 * LaneSet.HORIZON;
+
     private final Clock clock;
     private final LaneSet lanes;
     private final DeadlineQueue deadlines;
@@ -22,19 +25,27 @@ final class StepPolicy {
     private final long maxPacingNanos;
     private final long fullUpdateIntervalNanos;
     private final CatchUpMonitor catchUp;
+    private final CatchUpMonitor peerCatchUp;
+    private final boolean awaitsConfirmation;
     private boolean catchesUpInOrder;
     private boolean isForemostLaneIdle = true;
 
     /** When the foremost lane last had no step. */
     private long foremostIdleNanos;
 
+    private long lastStarvationNanos = Long.MIN_VALUE;
+
     private long nextFullUpdateNanos = Long.MIN_VALUE;
 
     /** Only steps that reach a time of {@code outputGrid} can have rows. */
-    StepPolicy(Environment environment, LaneSet lanes, DeadlineQueue deadlines, TimeGrid outputGrid) {
+    StepPolicy(
+            Environment environment, LaneSet lanes, DeadlineQueue deadlines, TimeGrid outputGrid, boolean runsStage) {
+        // The head of a tree does not know whether the later stages are on time.
+        awaitsConfirmation = runsStage && lanes.getLookback() <= MAX_AWAITED_LOOKBACK;
         clock = environment.clock();
         this.lanes = lanes;
-        catchUp = new CatchUpMonitor(environment.timeouts());
+        catchUp = CatchUpMonitor.createForReplay(environment.timeouts());
+        peerCatchUp = CatchUpMonitor.createForStandby(environment.timeouts());
         this.deadlines = deadlines;
         timeline = deadlines.getTimeline();
         long heartbeatNanos = environment.timeouts().heartbeatIntervalNanos();
@@ -77,6 +88,7 @@ final class StepPolicy {
         return catchesUpInOrder
                 || (!lane.equals(lanes.getForemostLane())
                         && (isForemostLaneStarved()
+                                || lanes.hasOverdueInput(lanes.getForemostLane())
                                 || (lane.getCursor() < committedFrontier
                                         && findPriority(lane).isBacklog())));
     }
@@ -97,13 +109,24 @@ final class StepPolicy {
                         || clock.monotonicNanos() - lane.getLastStepNanos() < fullUpdateIntervalNanos);
     }
 
+    /** Returns false while a new lane would only wait for the stable lane to pass it. */
+    boolean allowsForks() {
+        return !catchesUpInOrder;
+    }
+
     /** Returns whether live output is late for lack of processing time. */
     boolean isOverloaded() {
         return catchesUpInOrder || isForemostLaneLate();
     }
 
+    /** Returns whether the foremost lane has been late with live input, and busy throughout, within the last half of a deadline. */
+    boolean wasRecentlyStarved() {
+        return lastStarvationNanos > clock.monotonicNanos() - timeline.getDeadlineNanos() / 2;
+    }
+
     /** Call it after the lanes have had the chance to begin a step. */
     void recordUpdate() {
+        lastStarvationNanos = isForemostLaneStarved() ? clock.monotonicNanos() : lastStarvationNanos;
         foremostIdleNanos = isForemostLaneIdle ? clock.monotonicNanos() : foremostIdleNanos;
         isForemostLaneIdle = lanes.getForemostLane().isBetweenSteps();
     }
@@ -130,15 +153,33 @@ final class StepPolicy {
      * lacks input, and the processing time does not suffice for two lanes.
      */
     void monitorCatchUp(long stableFrontier, long committedFrontier, long liveStepNanos, boolean isWaitingForInput) {
-        Lane foremost = lanes.getForemostLane();
+        peerCatchUp.reset();
+        updateMonitor(catchUp, stableFrontier, committedFrontier, liveStepNanos, isWaitingForInput);
+    }
 
-        if (foremost.getLookbackStart() > stableFrontier
-                || foremost.equals(lanes.getStableLane())
-                || committedFrontier < timeline.getOverdueFrontier()) {
-            catchUp.reset();
+    /** Like {@link #monitorCatchUp}, for a standby, whose tentative lane may take the cores of the peer that replays. */
+    void monitorPeerCatchUp(long peerFrontier, long committedFrontier, long liveStepNanos) {
+        catchUp.reset();
+        updateMonitor(peerCatchUp, peerFrontier, committedFrontier, liveStepNanos, false);
+    }
+
+    private void updateMonitor(
+            CatchUpMonitor monitor,
+            long stableFrontier,
+            long committedFrontier,
+            long liveStepNanos,
+            boolean isWaitingForInput) {
+        Lane foremost = lanes.getForemostLane();
+        // A paused lane would compute all that it has missed, so a commit that is merely slow does not resume it.
+        long commitSlack = catchesUpInOrder ? LaneSet.HORIZON / 5 : 0;
+        if (awaitsConfirmation
+                || foremost.getLookbackStart() > stableFrontier
+                || (catchesUpInOrder ? !lanes.isStableLaneLate() : foremost.equals(lanes.getStableLane()))
+                || Timestamps.add(committedFrontier, commitSlack) < timeline.getOverdueFrontier()) {
+            monitor.reset();
             catchesUpInOrder = false;
         } else {
-            catchesUpInOrder |= catchUp.isDiverging(
+            catchesUpInOrder |= monitor.isDiverging(
                     clock.monotonicNanos(),
                     Timestamps.subtract(foremost.getFrontier(), stableFrontier),
                     liveStepNanos,
@@ -173,6 +214,21 @@ final class StepPolicy {
         return Timestamps.add(stepGrid.roundDown(time), stepGrid.width());
     }
 
+    /**
+     * Returns whether a trailing lane has input that new output lacks until it reaches the foremost lane, which it does long before the
+     * stable lane. As backlog it would leave that input absent for a whole lookback.
+     */
+    private boolean isRepairingLiveOutput(Lane lane, long lag) {
+        Lane foremost = lanes.getForemostLane();
+        return lag < LaneSet.HORIZON
+                && !lane.hasSkippedInput()
+                && Timestamps.subtract(lane.getCursor(), lag)
+                        > lanes.getStableLane().getFrontier()
+                && foremost.getLookbackStart() < lane.getCursor()
+                && !foremost.getAbsences()
+                        .isSubsetOf(lane.getAbsences(), foremost.getLookbackStart(), lane.getCursor());
+    }
+
     /** The foremost lanes come first, oldest input first, then the trailing lanes over recent input, and then backlog. */
     StepPriority findPriority(Lane lane) {
         long originNanos = deadlines.findLastOrigin(lane.getFrontier());
@@ -181,7 +237,7 @@ final class StepPolicy {
             long lag = (long) Math.clamp(
                     (double) timeline.getOverdueFrontier() - (double) lane.getFrontier(), 0, (double) LaneSet.HORIZON);
             boolean isDue = lane.getCursor() < lane.getDueEnd() || lanes.hasOverdueInput(lane);
-            if (!isDue || (!isForemost && lag > LaneSet.HORIZON / 3)) {
+            if ((!isDue || (!isForemost && lag > LaneSet.HORIZON / 3)) && !isRepairingLiveOutput(lane, lag)) {
                 return new StepPriority(true, lane.getCursor());
             }
             originNanos = clock.monotonicNanos() - timeline.getDeadlineNanos() - lag;

@@ -28,7 +28,7 @@ final class StreamIndex {
     record Site(int port, String table, String region, String name) {}
 
     /** The known and unknown streams of one table in one region, over all ports. */
-    record Region(String table, String name, BitSet streams, List<String> siteNames) {}
+    record Region(String table, String name, BitSet streams, BitSet knownStreams, List<String> siteNames) {}
 
     private final List<Integer> scansByPort;
     private final long membershipVersion;
@@ -97,7 +97,8 @@ final class StreamIndex {
         }
         streamsByRegion.forEach((site, indexes) -> {
             indexes.and(streams);
-            regions.add(new Region(site.table(), site.region(), indexes, listSiteNames(indexes)));
+            regions.add(new Region(
+                    site.table(), site.region(), indexes, indexes.get(0, getUnknownOffset()), listSiteNames(indexes)));
         });
     }
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.SpillMemory;
 import org.australis.dataflow.input.wire.EncodedRows;
 
 /**
@@ -70,6 +71,10 @@ final class BufferMemory {
         clock = environment.clock();
         maxBytes = environment.capacities().heapBytes() / 12;
         spillMemory = new SpillMemory(environment.capacities().heapBytes() / 2);
+    }
+
+    SpillMemory getSpillMemory() {
+        return spillMemory;
     }
 
     InputStatistics getStatistics() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -41,10 +42,11 @@ public final class InputService implements InputProvider {
     InputService(Endpoint endpoint, MemberDirectory directory) {
         this.endpoint = endpoint;
         this.directory = directory;
+        memory = new BufferMemory(endpoint.environment());
         committedInput = new CommittedInput(
                 endpoint,
-                partition -> directory.listCandidates(partition, endpoint.name().hashCode()));
-        memory = new BufferMemory(endpoint.environment());
+                partition -> directory.listCandidates(partition, endpoint.name().hashCode()),
+                memory.getSpillMemory());
     }
 
     /** Creates a service whose owner passes each change of {@code catalog} to {@link #applyCatalog}. */
@@ -54,7 +56,7 @@ public final class InputService implements InputProvider {
 
     @Override
     public ScanReader openReader(DeployedQuery query, int scan, ScanReader.Listener listener) {
-        return openReader(ScanScope.describeScan(query, scan), listener);
+        return openReader(ScanScope.describeScan(endpoint, query, scan), listener);
     }
 
     ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
@@ -96,8 +98,14 @@ public final class InputService implements InputProvider {
         TableKey key = new TableKey(
                 table.name(),
                 scope.isUrgent(),
-                scope.needsPromptChanges(endpoint),
-                scope.selection().filter().listConstrainedColumns().stream()
+                scope.needsPromptChanges(),
+                // A member whose catalog lacks an added column refuses a selection with it, which must not affect other
+                // readers.
+                Stream.concat(
+                                scope.selection().filter().listConstrainedColumns().stream(),
+                                scope.selection().columns().stream()
+                                        .filter(column -> column >= table.countInitialColumns()))
+                        .distinct()
                         .filter(column -> column != table.streamColumn() && column != table.siteColumn())
                         .toList());
         return tables.containsKey(key)
@@ -106,7 +114,7 @@ public final class InputService implements InputProvider {
                                         .count()
                                 < MAX_SELECTION_COUNT
                 ? key
-                : new TableKey(table.name(), scope.isUrgent(), scope.needsPromptChanges(endpoint), List.of());
+                : new TableKey(table.name(), scope.isUrgent(), scope.needsPromptChanges(), List.of());
     }
 
     private void poll() {

@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class MemberLink implements SessionHandler {
     /** Receives what the member sends. */
     interface Listener {
-        /** {@code block} is null if the member has only announced the span. */
-        void onLiveSpan(StreamSpan span, long originNanos, @Nullable RowBlock block);
+        /**
+         * Reports a span of live input.
+         *
+         * @param block null if the member has only announced the span
+         * @param isHistory whether the span reached the member before the session opened
+         */
+        void onLiveSpan(StreamSpan span, long originNanos, @Nullable RowBlock block, boolean isHistory);
 
         /** The session has new frontiers, or has closed. */
         void onSessionChange(InputSession session);
@@ -36,6 +41,7 @@ final class MemberLink implements SessionHandler {
     private InputSession session;
     private InputRequest.Push push = new InputRequest.Push(new BitSet(), Timestamps.BEGINNING);
     private boolean hasAnswered;
+    private long pushedRowsEnd = Timestamps.BEGINNING;
 
     MemberLink(
             Endpoint endpoint,
@@ -77,6 +83,11 @@ final class MemberLink implements SessionHandler {
         return session.getState() == InputSession.State.LIVE && transport.getSilenceNanos() < timeoutNanos;
     }
 
+    /** Returns whether closing the link would orphan rows of {@code streams}, so that output over them could not be confirmed. */
+    boolean hasUnvouchedRows(BitSet streams) {
+        return session.findCommittedFrontier(streams) < pushedRowsEnd;
+    }
+
     /** See {@link InputRequest.Push}. */
     void setPushedStreams(@Nullable BitSet streams, long from) {
         BitSet memberIndexes = streams == null || streams.isEmpty()
@@ -111,6 +122,11 @@ final class MemberLink implements SessionHandler {
     }
 
     @Override
+    public boolean borrowsMessages() {
+        return true;
+    }
+
+    @Override
     public void onMessage(Session source, WireReader message) {
         switch (InputMessage.read(message)) {
             case null -> {}
@@ -134,10 +150,14 @@ final class MemberLink implements SessionHandler {
         InputSession closedSession = session;
         closedSession.close();
         session = new InputSession(table);
+        pushedRowsEnd = Timestamps.BEGINNING;
         listener.onSessionChange(closedSession);
     }
 
     private void addRows(InputMessage.LiveRows message) {
+        if (message.rows() != null) {
+            pushedRowsEnd = Math.max(pushedRowsEnd, message.span().to());
+        }
         RowBlock block = new RowBlock(
                 session,
                 version,
@@ -148,7 +168,8 @@ final class MemberLink implements SessionHandler {
             listener.onLiveSpan(
                     block.getSpan(),
                     transport.toLocalNanos(message.originNanos()),
-                    message.rows() == null ? null : block);
+                    message.rows() == null ? null : block,
+                    session.getState() == InputSession.State.OPENING);
         }
     }
 }

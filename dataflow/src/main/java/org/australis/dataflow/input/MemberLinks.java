@@ -3,6 +3,7 @@ package org.australis.dataflow.input;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The <i>main</i> member sends all rows. While it is silent or some stream is overdue there, the other members and the standbys
  * report their progress too. One of them sends the rows of each stream that the main member lacks, so an overload or a dead source
  * does not multiply the traffic.
+ *
+ * <p>A remote member in this node's region is preferred while there is no such search, since the rows have already crossed the WAN to it.
+ * During a search, any remote member is a last resort: after an outage it gets live rows only behind the backlog.
  */
 final class MemberLinks {
 
@@ -47,6 +51,9 @@ final class MemberLinks {
     private long receivedFrontier = Timestamps.BEGINNING;
 
     private long searchExpiryNanos = Long.MIN_VALUE;
+
+    /** Until then, the search includes all candidates, and afterwards only one besides the main member. */
+    private long fullSearchExpiryNanos = Long.MIN_VALUE;
 
     MemberLinks(
             Endpoint endpoint,
@@ -117,6 +124,11 @@ final class MemberLinks {
 
     /** Makes the next updates subscribe to all candidates. */
     void startSearch() {
+        extendSearch();
+        fullSearchExpiryNanos = searchExpiryNanos;
+    }
+
+    private void extendSearch() {
         searchExpiryNanos = endpoint.monotonicNanos() + endpoint.timeouts().sessionTimeoutNanos();
     }
 
@@ -134,6 +146,8 @@ final class MemberLinks {
                 streams,
                 liveSpans.findLackingStreams(
                         link.getSession(), now - 2 * demand.overdueNanos(), now - demand.getSkewNanos()));
+        // The frontier of a new main member is ahead of what its responsive predecessor has sent.
+        long maxPushFrom = findResponsiveMain() == null ? Timestamps.END : receivedFrontier;
         selectMainNode(lackFinder);
         MemberLink main = linksByNode.get(mainNode);
         if (main != null && isResponsive(main)) {
@@ -152,13 +166,12 @@ final class MemberLinks {
         boolean isFailingOver = isMainSilent
                 && now - mainResponseNanos
                         < Math.min(demand.deadlineNanos(), endpoint.timeouts().sessionTimeoutNanos());
-        List<String> nodes =
-                now < searchExpiryNanos ? candidates : candidates.subList(0, candidates.indexOf(mainNode) + 1);
+        List<String> nodes = listSubscribedNodes(streams);
         closeLinks(linksByNode.values(), link -> !nodes.contains(link.getNodeName()));
         for (String node : nodes) {
             MemberLink link = linksByNode.computeIfAbsent(node, this::openLink);
-            if (isFailingOver || demand.isUrgent() || node.equals(mainNode)) {
-                link.setPushedStreams(null, Math.max(from, receivedFrontier));
+            if (isFailingOver || node.equals(mainNode) || (demand.isUrgent() && !isRedundant(node))) {
+                link.setPushedStreams(null, Math.max(from, Math.min(receivedFrontier, maxPushFrom)));
             } else {
                 BitSet assignedStreams = substitutes.getStreams(node);
                 link.setPushedStreams(
@@ -173,6 +186,56 @@ final class MemberLinks {
     void close() {
         closeLinks(linksByNode.values(), _ -> true);
         closeLinks(outdatedLinks, _ -> true);
+    }
+
+    private boolean isSearching() {
+        return endpoint.monotonicNanos() < searchExpiryNanos;
+    }
+
+    private List<String> listSubscribedNodes(BitSet streams) {
+        List<String> nodes = listPreferredNodes();
+        int mainIndex = nodes.indexOf(mainNode);
+        if (!isSearching()) {
+            return nodes.subList(0, mainIndex + 1);
+        }
+        if (endpoint.monotonicNanos() < fullSearchExpiryNanos) {
+            return nodes;
+        }
+        return nodes.stream()
+                .filter(node -> nodes.indexOf(node) <= Math.max(1, mainIndex)
+                        || (linksByNode.containsKey(node)
+                                && linksByNode.get(node).hasUnvouchedRows(streams)))
+                .toList();
+    }
+
+    private List<String> listPreferredNodes() {
+        if (isSearching()) {
+            return candidates;
+        }
+        List<String> nodes = new ArrayList<>(candidates);
+        nodes.sort(Comparator.comparing(node -> !isNearbyRemoteMember(node)));
+        return nodes;
+    }
+
+    private boolean isNearbyRemoteMember(String node) {
+        return isInOwnRegion(node) && !isInHomeRegion(node);
+    }
+
+    private boolean isInHomeRegion(String node) {
+        return endpoint.config().findRegion(node).equals(partition.region());
+    }
+
+    private boolean isInOwnRegion(String node) {
+        return endpoint.config().findRegion(node).equals(endpoint.region());
+    }
+
+    /** Returns whether {@code node} is across the WAN, although the rows come from two members that are not. */
+    private boolean isRedundant(String node) {
+        return !isInOwnRegion(node)
+                && linksByNode.values().stream()
+                                .filter(link -> isInOwnRegion(link.getNodeName()) && isResponsive(link))
+                                .count()
+                        >= 2;
     }
 
     private boolean isResponsive(MemberLink link) {
@@ -215,15 +278,16 @@ final class MemberLinks {
         if (main != null && !main.getSession().hasResponsiveSource()) {
             recoveryEndNanos = now + endpoint.timeouts().sessionTimeoutNanos();
         }
-        for (String node : candidates) {
+        boolean mustLeaveRemoteMember = isSearching() && !isInHomeRegion(mainNode);
+        for (String node : listPreferredNodes()) {
             MemberLink link = linksByNode.get(node);
             if (link != null
                     && isResponsive(link)
                     && (needsMain
                             || node.equals(mainNode)
-                            || (now < recoveryEndNanos && link.getSession().hasResponsiveSource())
-                            || (now >= searchExpiryNanos
-                                    && lackFinder.apply(link).isEmpty()))) {
+                            || ((now < recoveryEndNanos || (mustLeaveRemoteMember && isInHomeRegion(node)))
+                                    && link.getSession().hasResponsiveSource())
+                            || (!isSearching() && lackFinder.apply(link).isEmpty()))) {
                 mainNode = node;
                 return;
             }
@@ -234,11 +298,20 @@ final class MemberLinks {
         mainResponseNanos = endpoint.monotonicNanos();
         receivedFrontier = session.findCommittedFrontier(streams);
         if (receivedFrontier < dueFrontier || receivedFrontier == Timestamps.BEGINNING) {
-            startSearch();
-            if (mainResponseNanos >= recoveryEndNanos) {
-                receivedFrontier = Math.min(dueFrontier, session.findFrontier(streams, StreamGroup::getLiveFrontier));
+            long liveFrontier = session.findFrontier(streams, StreamGroup::getLiveFrontier);
+            // If only the commit is late, any other member shows whether the main one has been left behind.
+            if (liveFrontier >= dueFrontier
+                    && isSearching()
+                    && listResponsiveLinks().size() > 1) {
+                extendSearch();
+            } else {
+                startSearch();
             }
-        } else if (session.findUnresponsiveStreams().intersects(streams)) {
+            if (mainResponseNanos >= recoveryEndNanos) {
+                receivedFrontier = Math.min(dueFrontier, liveFrontier);
+            }
+        }
+        if (session.findUnresponsiveStreams().intersects(streams)) {
             startSearch();
         }
     }

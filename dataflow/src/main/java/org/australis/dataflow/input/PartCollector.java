@@ -44,7 +44,7 @@ final class PartCollector {
         boolean needsFilter = !block.hasOnlyStreams(span.streams())
                 && !block.hasOnlyStreams(BitSets.uniteSets(span.streams(), rejectedStreams));
         BlockPart part = new BlockPart(block, from, to, needsFilter ? span.streams() : null);
-        block.recordRead();
+
         decoder.addPart(part);
         rowCount += part.estimateRowCount();
     }

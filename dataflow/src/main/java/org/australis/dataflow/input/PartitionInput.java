@@ -159,7 +159,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     }
 
     @Override
-    public void onLiveSpan(StreamSpan span, long originNanos, @Nullable RowBlock block) {
+    public void onLiveSpan(StreamSpan span, long originNanos, @Nullable RowBlock block, boolean isHistory) {
         if (block != null) {
             addBlock(block, BufferMemory.Source.PUSH);
         } else if (originNanos < outageEndNanos
@@ -168,7 +168,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
             return;
         }
         for (StreamSpan part : liveSpans.addSpan(span, originNanos, clock.monotonicNanos())) {
-            readers.forEach(reader -> reader.reportLiveSpan(part, originNanos));
+            readers.forEach(reader -> reader.reportLiveSpan(part, originNanos, isHistory));
             reportChange();
         }
     }

@@ -114,8 +114,9 @@ final class PartitionReader {
         stableFrontier = Math.max(stableFrontier, Math.min(frontier, stableLimit));
     }
 
-    void reportLiveSpan(StreamSpan span, long originNanos) {
-        if (originNanos > newestOriginNanos && span.streams().intersects(streams)) {
+    /** With {@code isHistory}, the span may have reached its member seconds ago, and does not show that its source is sending. */
+    void reportLiveSpan(StreamSpan span, long originNanos, boolean isHistory) {
+        if (!isHistory && originNanos > newestOriginNanos && span.streams().intersects(streams)) {
             recordProgress();
         }
         passLiveSpan(span, originNanos);

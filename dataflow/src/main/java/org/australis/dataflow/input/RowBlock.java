@@ -1,11 +1,13 @@
 package org.australis.dataflow.input;
 
+import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.ChunkedBytes;
+import org.australis.core.wire.SpillMemory;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.engine.sharing.WeakBatch;
@@ -40,7 +42,9 @@ final class RowBlock {
     private final boolean hasUnlistedStreams;
     private volatile EncodedRows rows;
     private SpillMemory.@Nullable Location location;
-    private boolean isRead;
+    /** Is cleared by a collection once no step can decode the block. */
+    private WeakReference<Object> readToken = new WeakReference<>(null);
+
     private State state;
 
     /** {@code memberSpan} has the stream indexes of the session's member. */
@@ -90,13 +94,19 @@ final class RowBlock {
         return rows;
     }
 
-    /** Any thread may call it after {@link #recordRead}, even once the block has left its buffer. */
+    /** Any thread may call it while a result of {@link #acquireReadToken} is reachable, even once the block has left its buffer. */
     Batch decodeRows() {
         return decodedRows.getOrCompute(() -> loadRows().decodeBatch());
     }
 
-    void recordRead() {
-        isRead = true;
+    /** Only the event loop may call it. */
+    Object acquireReadToken() {
+        Object token = readToken.get();
+        if (token == null) {
+            token = new Object();
+            readToken = new WeakReference<>(token);
+        }
+        return token;
     }
 
     /** Returns the batch of {@code parts}, which begin in this block. Only the event loop may call it. */
@@ -113,11 +123,14 @@ final class RowBlock {
         return location != null;
     }
 
-    /** Frees its pages, and its references to other blocks. A step that has yet to decode it finds the payload in the heap. */
+    /**
+     * Frees its pages, and its references to other blocks. A step that may yet decode it finds the payload in the heap. A copy for every block
+     * would be promoted, since the block is in the old generation by then.
+     */
     synchronized void releaseMemory(SpillMemory memory) {
         batchesByParts.clear();
         if (location != null) {
-            rows = isRead ? loadRows() : rows;
+            rows = readToken.refersTo(null) ? rows : loadRows();
             memory.releasePayload(location);
             location = null;
         }

@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ final class RowDecoder implements Supplier<List<Batch>> {
     }
 
     private final List<SharedBatch> batches = new ArrayList<>();
+    private final List<Object> readTokens = new ArrayList<>();
     private List<BlockPart> parts = new ArrayList<>();
 
     private long rowCount;
@@ -43,6 +45,7 @@ final class RowDecoder implements Supplier<List<Batch>> {
             endBatch();
         }
         parts.add(part);
+        readTokens.add(part.block().acquireReadToken());
 
         rowCount += part.estimateRowCount();
     }
@@ -66,11 +69,15 @@ final class RowDecoder implements Supplier<List<Batch>> {
     @Override
     public List<Batch> get() {
         List<Batch> result = new ArrayList<>(batches.size());
-        for (SharedBatch shared : batches) {
-            Batch batch = shared.batch().getOrDecode(shared::decodeParts);
-            if (!batch.isEmpty()) {
-                result.add(batch);
+        try {
+            for (SharedBatch shared : batches) {
+                Batch batch = shared.batch().getOrDecode(shared::decodeParts);
+                if (!batch.isEmpty()) {
+                    result.add(batch);
+                }
             }
+        } finally {
+            Reference.reachabilityFence(readTokens);
         }
         return result;
     }

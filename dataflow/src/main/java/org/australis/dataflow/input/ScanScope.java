@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -13,7 +14,7 @@ import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one scan reads at one membership version. Stable output depends on every field but the last two.
+ * What one scan reads at one membership version. Stable output depends on every field but the last three.
  *
  * @param streams those that the catalog lists for the scan
  * @param streamPredicate the scan's own condition on streams, if it has one
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowsEnd later rows cannot affect the span of the query's version
  * @param selection without a restriction of streams, which the reader applies itself
  * @param isUrgent see {@link InputDemand}
+ * @param needsPromptChanges whether input must not wait for a member's next regular send
  */
 record ScanScope(
         long queryId,
@@ -34,33 +36,43 @@ record ScanScope(
         Selection selection,
 
         long deadlineNanos,
-        boolean isUrgent) {
+        boolean isUrgent,
+        boolean needsPromptChanges) {
     private static final int MIN_DEADLINE_TICK_COUNT = 5;
 
-    static ScanScope describeScan(DeployedQuery query, int scan) {
+    static ScanScope describeScan(Endpoint endpoint, DeployedQuery query, int scan) {
         QueryEntry entry = query.getEntry();
         TableEntry table = query.getTable(scan);
+        List<TableEntry.Stream> streams = query.getStreams().scans().get(scan).streams();
+        long deadlineNanos = entry.stages()
+                .get(query.findConsumerStage(new QueryPlan.StageInput(true, scan)))
+                .deadlineNanos();
+        boolean isUrgent = !query.allowsFailover();
         return new ScanScope(
                 entry.id(),
                 table,
-                query.getStreams().scans().get(scan).streams(),
+                streams,
                 query.getScan(scan).streamPredicate(),
                 stream -> query.matchesStream(scan, stream),
                 entry.scans().get(scan).lastMembershipVersion() < table.membershipVersion(),
                 entry.span().to(),
                 query.getSelection(scan).withStreams(null),
-                entry.stages()
-                        .get(query.findConsumerStage(new QueryPlan.StageInput(true, scan)))
-                        .deadlineNanos(),
-                !query.allowsFailover());
+                deadlineNanos,
+                isUrgent,
+                isUrgent && deadlineNanos < computeMinRegularDeadlineNanos(endpoint, query, streams));
     }
 
-    /** Returns whether input must not wait for a member's next tick. A scan of only the node's own region may have time for that. */
-    boolean needsPromptChanges(Endpoint endpoint) {
-        return isUrgent
-                && (deadlineNanos
-                                < MIN_DEADLINE_TICK_COUNT * endpoint.timeouts().heartbeatIntervalNanos()
-                        || streams.stream().anyMatch(stream -> !stream.region().equals(endpoint.region())));
+    /** Returns the smallest deadline that has time for a member's regular sends, and for the path from the farthest stream. */
+    private static long computeMinRegularDeadlineNanos(
+            Endpoint endpoint, DeployedQuery query, List<TableEntry.Stream> streams) {
+        RegionTopology topology = new RegionTopology(endpoint.config(), query.getCatalog());
+        return MIN_DEADLINE_TICK_COUNT * endpoint.timeouts().heartbeatIntervalNanos()
+                + streams.stream()
+                        .map(TableEntry.Stream::region)
+                        .distinct()
+                        .mapToLong(region -> 2 * topology.getRoundTripNanos(endpoint.region(), region))
+                        .max()
+                        .orElse(0);
     }
 
     /** Returns whether the scan reads {@code stream} only from a later membership version on. */

@@ -27,7 +27,8 @@ sealed interface JobMessage {
             case START -> new Start(reader.readList(ReplayTask::read), reader.readVarLong(), reader.readBoolean());
             case CREDIT -> new Credit(reader.readVarLong());
             case REFUSAL -> new Refusal();
-            case OUTPUT -> new Output(reader.readVarInt(), ReplaySlice.read(reader), reader.readVarLong());
+            case OUTPUT ->
+                new Output(reader.readVarInt(), ReplaySlice.read(reader), reader.readVarLong(), reader.readVarLong());
             case TASK_FAILURE -> new TaskFailure(reader.readVarInt(), reader.readString());
             case HEARTBEAT -> new Heartbeat(reader.readBoolean());
         };
@@ -66,14 +67,15 @@ sealed interface JobMessage {
         }
     }
 
-    /** The next slice of a task. {@code peakBytes} is the most memory that the job has had so far. */
-    record Output(int taskIndex, ReplaySlice slice, long peakBytes) implements JobMessage {
+    /** The next slice of a task. {@code peakBytes} is the most memory that the job has had so far, and {@code inputRowCount} the rows that it has read. */
+    record Output(int taskIndex, ReplaySlice slice, long peakBytes, long inputRowCount) implements JobMessage {
         @Override
         public void write(WireWriter writer) {
             MessageHeader.writeType(writer, Type.OUTPUT);
             writer.writeVarLong(taskIndex);
             slice.write(writer);
             writer.writeVarLong(peakBytes);
+            writer.writeVarLong(inputRowCount);
         }
     }
 

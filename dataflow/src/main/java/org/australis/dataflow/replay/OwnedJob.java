@@ -46,6 +46,7 @@ final class OwnedJob implements SessionHandler {
     private long receivedBytes;
     private long byteLimit;
     private long peakBytes;
+    private long inputRowCount;
     private boolean hasLackedCredit;
 
     OwnedJob(
@@ -76,6 +77,11 @@ final class OwnedJob implements SessionHandler {
     /** Returns 0 until output has arrived. */
     long getPeakBytes() {
         return peakBytes;
+    }
+
+    /** Returns the rows that the job had read at its last output. */
+    long getInputRowCount() {
+        return inputRowCount;
     }
 
     long getElapsedNanos() {
@@ -163,16 +169,22 @@ final class OwnedJob implements SessionHandler {
                 assignment.truncateSpan();
             }
             LOG.debug(
-                    "A job of {} tasks from {} on {} is {} after {} ms, with {} ms of output and a peak of {} bytes",
+                    "A job of {} tasks from {} on {} is {} after {} ms, with {} ms of output, {} input rows and a peak of {} bytes",
                     assignments.size(),
                     Timestamps.format(start.tasks().getFirst().from()),
                     getWorker(),
                     outcome,
                     getElapsedNanos() / Timestamps.MILLISECOND,
                     (long) findReceivedDuration() / Timestamps.MILLISECOND,
+                    inputRowCount,
                     peakBytes);
             listener.onEnd(this, outcome);
         }
+    }
+
+    @Override
+    public boolean borrowsMessages() {
+        return true;
     }
 
     @Override
@@ -212,6 +224,7 @@ final class OwnedJob implements SessionHandler {
         Assignment assignment = assignments.get(output.taskIndex());
         receivedBytes += output.slice().estimateBytes();
         peakBytes = output.peakBytes();
+        inputRowCount = output.inputRowCount();
         hasLackedCredit |= lacksCredit();
 
         if (!assignment.isReceived()) {

@@ -3,6 +3,7 @@ package org.australis.dataflow.replay;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a replica that is far behind replays its backlog, or stands by and installs the state and the output of a peer that
- * does. It is a pure state machine. A wrong decision costs only time: a standby takes over when its peer is silent or does not advance.
+ * does. It is a pure state machine. A wrong decision costs only time: a standby takes over when its peer is silent, does not advance, or is slow.
  *
  * <pre>
  * any                    --no backlog--------------------> CURRENT
@@ -49,10 +50,18 @@ public final class ReplayRole {
     /** The stable lane of a replica. */
     public record Progress(Backlog backlog, long frontier, long committedFrontier, long stateBytes) {}
 
-    /** What a replica tells its peers. It has advanced if {@code frontier} or {@code jobProgressCount} has. */
-    record Report(FragmentId fragment, State state, long frontier, long jobProgressCount, long stateBytes) {}
+    /**
+     * What a replica tells its peers. It has advanced if {@code frontier} or {@code jobProgressCount} has. The replica with the
+     * highest {@code term} is preferred.
+     */
+    record Report(FragmentId fragment, State state, long frontier, long jobProgressCount, long stateBytes, long term) {}
 
     private record Peer(String node, Report report, long reportNanos) {}
+
+    /** A replay below this multiple of real time takes longer than the outage did, so a standby may try to be faster. */
+    private static final double MIN_SPEED = 2;
+    /** Frontiers move by whole jobs, and the fragments of a node should not decide differently. */
+    private static final long MAX_LEAD = 3 * ReplayService.BASE_JOB_DURATION;
 
     private final FragmentId fragment;
     private final String node;
@@ -62,7 +71,13 @@ public final class ReplayRole {
     /** A replica that has been behind for a shorter time replays, which is cheaper than a copy. */
     private final long minBehindNanos;
 
+    /** Several times the start of a cold job. */
+    private final long speedPeriodNanos;
+
     private final Map<String, Peer> peersByNode = new TreeMap<>();
+    /** Measures {@link #source}, or this replica if that is null. */
+    private final ReplaySpeed speed = new ReplaySpeed();
+
     private State state = State.CURRENT;
     private Progress progress = new Progress(Backlog.NONE, Timestamps.BEGINNING, Timestamps.BEGINNING, 0);
 
@@ -73,6 +88,10 @@ public final class ReplayRole {
     private long lastAdvanceNanos;
     private long lastCopyNanos;
     private long jobProgressCount;
+    /** Increases with each takeover from a slow peer, and is 0 without a backlog. */
+    private long term;
+    /** The replica's last measured speed in this backlog. */
+    private double ownSpeed = Double.POSITIVE_INFINITY;
 
     ReplayRole(FragmentId fragment, String node, Timeouts timeouts, long nowNanos) {
         this.fragment = fragment;
@@ -80,6 +99,7 @@ public final class ReplayRole {
         reportTimeoutNanos = timeouts.sessionTimeoutNanos() / 3;
         stallTimeoutNanos = 4 * reportTimeoutNanos;
         minBehindNanos = 2 * timeouts.sessionTimeoutNanos();
+        speedPeriodNanos = 7 * timeouts.sessionTimeoutNanos();
         minStandbyNanos = nowNanos + minBehindNanos;
     }
 
@@ -90,6 +110,11 @@ public final class ReplayRole {
     /** Returns whether the stable lane leaves its backlog to a peer. */
     public boolean isStandby() {
         return source != null;
+    }
+
+    /** Returns the stable frontier of the peer for which the replica stands by, or else its own. */
+    public long getReplayFrontier() {
+        return source == null ? progress.frontier() : source.report().frontier();
     }
 
     /** Returns the peer whose state should be copied now, or null. */
@@ -103,6 +128,7 @@ public final class ReplayRole {
         if (progress.backlog() == Backlog.NONE || (isStandby() && nowNanos - lastAdvanceNanos > stallTimeoutNanos)) {
             minStandbyNanos = nowNanos + minBehindNanos;
         }
+        updateSpeed(nowNanos);
         Peer previous = source;
         source = progress.backlog() != Backlog.COMMITTED || nowNanos < minStandbyNanos
                 ? null
@@ -112,6 +138,9 @@ public final class ReplayRole {
                         .orElse(null);
         if (previous == null) {
             lastCopyNanos = nowNanos;
+        }
+        if (!Objects.equals(findNode(previous), findNode(source))) {
+            speed.restart(getReplayFrontier(), nowNanos);
         }
         if (source == null || previous == null || hasAdvanced(previous.report(), source.report())) {
             lastAdvanceNanos = nowNanos;
@@ -155,7 +184,7 @@ public final class ReplayRole {
     }
 
     Report createReport() {
-        return new Report(fragment, state, progress.frontier(), jobProgressCount, progress.stateBytes());
+        return new Report(fragment, state, progress.frontier(), jobProgressCount, progress.stateBytes(), term);
     }
 
     void recordReport(String peerNode, Report report, long nowNanos) {
@@ -186,6 +215,36 @@ public final class ReplayRole {
         state = State.INSTALLING;
     }
 
+    /** Measures the replica that replays, and begins a term if that is a slow peer, unless this replica has been about as slow. */
+    private void updateSpeed(long nowNanos) {
+        if (progress.backlog() == Backlog.NONE) {
+            term = 0;
+            ownSpeed = Double.POSITIVE_INFINITY;
+        }
+        long frontier = getReplayFrontier();
+        // A replay that follows the commits is not limited by its node.
+        if ((source == null ? state : source.report().state()) != State.REPLAYING
+                || Timestamps.add(frontier, MAX_LEAD) > progress.committedFrontier()) {
+            speed.restart(frontier, nowNanos);
+            return;
+        }
+        speed.recordFrontier(frontier, nowNanos);
+        if (source == null && speed.getElapsedNanos() >= speedPeriodNanos / 2) {
+            ownSpeed = speed.computeSpeed();
+        }
+        if (speed.getElapsedNanos() >= speedPeriodNanos) {
+            if (source != null && speed.computeSpeed() < Math.min(MIN_SPEED, ownSpeed / 2)) {
+                term = Math.max(term, source.report().term()) + 1;
+                minStandbyNanos = nowNanos + minBehindNanos;
+            }
+            speed.restart(frontier, nowNanos);
+        }
+    }
+
+    private static @Nullable String findNode(@Nullable Peer peer) {
+        return peer == null ? null : peer.node();
+    }
+
     /** A current peer advances for ever, so that does not count while its copy is overdue. */
     private boolean hasAdvanced(Report previous, Report report) {
         return (previous.state() != State.CURRENT || state != State.INSTALLING)
@@ -196,24 +255,27 @@ public final class ReplayRole {
 
     private boolean shouldStandByFor(Peer peer) {
         long peerFrontier = peer.report().frontier();
-        // Frontiers move by whole jobs, and the fragments of a node should not decide differently.
-        long maxLead = 3 * ReplayService.BASE_JOB_DURATION;
+
         return switch (peer.report().state()) {
             case CURRENT -> peerFrontier > progress.frontier();
             // A peer that follows the commits is blocked between them, and one replica learns of the first commit
             // before the other.
-            case BLOCKED -> isStandby() || (state == State.BLOCKED && isPreferred(peer.node()));
+            case BLOCKED -> isStandby() || (state == State.BLOCKED && isPreferred(peer));
             case REPLAYING ->
                 isStandby()
-                        || (isPreferred(peer.node())
-                                ? Timestamps.add(peerFrontier, maxLead) >= progress.frontier()
-                                : peerFrontier > Timestamps.add(progress.frontier(), maxLead));
-            case STANDING_BY, INSTALLING -> isStandby() && isPreferred(peer.node());
+                        || (isPreferred(peer)
+                                ? Timestamps.add(peerFrontier, MAX_LEAD) >= progress.frontier()
+                                : peerFrontier > Timestamps.add(progress.frontier(), MAX_LEAD));
+            case STANDING_BY, INSTALLING -> isStandby() && isPreferred(peer);
         };
     }
 
-    /** All fragments of two nodes prefer the same one, so that they share their jobs. Half of all pairs prefer either chain. */
-    private boolean isPreferred(String peerNode) {
+    /** In equal terms, all fragments of two nodes prefer the same one, so that they share their jobs. Half of all pairs prefer either chain. */
+    private boolean isPreferred(Peer peer) {
+        if (peer.report().term() != term) {
+            return peer.report().term() > term;
+        }
+        String peerNode = peer.node();
         int order =
                 Integer.compare(HashCommon.murmurHash3(peerNode.hashCode()), HashCommon.murmurHash3(node.hashCode()));
         return (order != 0 ? order : peerNode.compareTo(node)) < 0;

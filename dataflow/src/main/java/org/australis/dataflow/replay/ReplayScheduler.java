@@ -158,12 +158,14 @@ final class ReplayScheduler implements OwnedJob.Listener {
     private boolean tryStartJob() {
         Map<ReplayReader, Span> gaps = selectNextGaps();
         boolean isUrgent = hasBlockedReader(gaps);
-        if (gaps.isEmpty() || !tryReserveJob(isUrgent)) {
+        if (gaps.isEmpty() || !tryReserveJob(isUrgent, hasWaitingReader(gaps))) {
             return false;
         }
         List<OwnedJob> runningJobs = listRunningJobs();
-        String worker =
-                workers.findWorker(runningJobs.stream().map(OwnedJob::getWorker).toList());
+        // A job has at most one thread per task, and each further worker must compile the operators.
+        String worker = workers.findWorker(
+                runningJobs.stream().map(OwnedJob::getWorker).toList(),
+                Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size()));
         boolean isRequired = isUrgent
                 && (worker == null || endpoint.monotonicNanos() < localExpiryNanos)
                 && runningJobs.stream().noneMatch(OwnedJob::isRequired);
@@ -188,18 +190,27 @@ final class ReplayScheduler implements OwnedJob.Listener {
     /** Returns the first gaps of the readers that share the next job, which all begin within its span. It is empty if no job is due. */
     private Map<ReplayReader, Span> selectNextGaps() {
         boolean isWindowFull = isWindowFull();
-        Map<Long, Map<ReplayReader, Span>> gapsByJobEnd = new TreeMap<>();
+        Map<ReplayReader, Span> gapsByReader = new LinkedHashMap<>();
         for (ReplayReader reader : readers) {
             Span gap = reader.findFirstGap();
             if (gap != null && (!isWindowFull || gap.from() == reader.getCursor())) {
-                gapsByJobEnd
-                        .computeIfAbsent(sizer.findJobEnd(gap.from()), _ -> new LinkedHashMap<>())
-                        .put(reader, gap);
+                gapsByReader.put(reader, gap);
             }
         }
+        sizer.setBacklog(
+                gapsByReader.values().stream()
+                        .mapToDouble(gap -> (double) gap.to() - (double) gap.from())
+                        .max()
+                        .orElse(0),
+                MAX_JOB_COUNT);
+        Map<Long, Map<ReplayReader, Span>> gapsByJobEnd = new TreeMap<>();
+        gapsByReader.forEach((reader, gap) -> gapsByJobEnd
+                .computeIfAbsent(sizer.findJobEnd(gap.from()), _ -> new LinkedHashMap<>())
+                .put(reader, gap));
         return gapsByJobEnd.values().stream()
                 .filter(this::isJobDue)
-                .min(Comparator.comparing(gaps -> !hasBlockedReader(gaps)))
+                .min(Comparator.<Map<ReplayReader, Span>, Boolean>comparing(gaps -> !hasWaitingReader(gaps))
+                        .thenComparing(gaps -> !hasBlockedReader(gaps)))
                 .orElse(Map.of());
     }
 
@@ -224,13 +235,22 @@ final class ReplayScheduler implements OwnedJob.Listener {
                 .anyMatch(gap -> gap.getValue().from() == gap.getKey().getCursor());
     }
 
+    private static boolean hasWaitingReader(Map<ReplayReader, Span> gaps) {
+        return gaps.entrySet().stream()
+                .anyMatch(gap -> gap.getKey().isWaiting()
+                        && gap.getValue().from() == gap.getKey().getCursor());
+    }
+
     private List<OwnedJob> listRunningJobs() {
         return jobs.stream().filter(OwnedJob::isRunning).toList();
     }
 
-    /** Returns whether a further job may start. For a blocked reader, it ends the newest job that no reader waits for. */
-    private boolean tryReserveJob(boolean isReaderBlocked) {
-        if (isReaderBlocked && listRunningJobs().size() > MAX_JOB_COUNT) {
+    /**
+     * Returns whether a further job may start. For a waiting reader, it ends the newest job that no reader waits for. The new job cannot be
+     * ended in that way, so {@link #startJobs} terminates.
+     */
+    private boolean tryReserveJob(boolean isReaderBlocked, boolean isReaderWaiting) {
+        if (isReaderWaiting && listRunningJobs().size() > MAX_JOB_COUNT) {
             listRunningJobs().reversed().stream()
                     .filter(job -> !job.isNextFor(ReplayReader::isWaiting))
                     .findFirst()

@@ -2,6 +2,7 @@ package org.australis.dataflow.replay;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
@@ -24,6 +25,7 @@ public final class ReplayService {
         this.endpoint = endpoint;
         worker = new ReplayWorker(endpoint, input, meter, queries);
         workers = new WorkerDirectory(endpoint, queries);
+        input.setLoadRanker(workers::rankLoad);
         roles = new ReplayRoles(endpoint);
     }
 
@@ -31,8 +33,8 @@ public final class ReplayService {
         worker.start();
     }
 
-    public void applyCatalog() {
-        workers.clearOrder();
+    public void applyCatalog(CatalogSnapshot snapshot) {
+        workers.applyCatalog(snapshot);
     }
 
     public ReplayRoles getRoles() {

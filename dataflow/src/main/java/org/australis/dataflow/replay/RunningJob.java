@@ -1,6 +1,7 @@
 package org.australis.dataflow.replay;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ final class RunningJob {
     private boolean isSliceDue = true;
 
     private long peakBytes;
+    private long inputRowCount;
+    private long stepCount;
+    private long stateStartNanos;
+    private final Map<State, Long> durationsByState = new EnumMap<>(State.class);
 
     /** {@code programs} must {@linkplain JobPrograms#canRunTask be able to run} each task. */
     RunningJob(
@@ -66,6 +71,7 @@ final class RunningJob {
         this.meter = meter;
         this.session = session;
         outbox = new JobOutbox(session);
+        stateStartNanos = endpoint.monotonicNanos();
         expectedBytes = start.expectedBytes();
         for (ReplayTask task : start.tasks()) {
             tasks.put(tasks.size(), new RunningTask(endpoint.environment().clock(), programs, task, input));
@@ -73,6 +79,13 @@ final class RunningJob {
         reader = input.openReader(committedInput);
         timer = endpoint.scheduler()
                 .scheduleRepeatedly(endpoint.timeouts().sessionTimeoutNanos() / 4, this::checkProgress);
+    }
+
+    static int findMaxThreadCount(Endpoint endpoint) {
+        return Math.clamp(
+                endpoint.capacities().heapBytes() / HEAP_BYTES_PER_THREAD,
+                1,
+                endpoint.scheduler().getCoreCount());
     }
 
     /** Returns the memory that the job has or may soon have. */
@@ -88,7 +101,7 @@ final class RunningJob {
     void resumeJob() {
         outbox.sendMessages();
         if (state == State.PAUSED && !tasks.isEmpty() && outbox.getQueuedBytes() < getHeapBytes() / 8) {
-            state = State.READING;
+            setState(State.READING);
             Futures.addCallbacks(reader.readStep(), this::runStep, error -> {
                 LOG.debug("Ending a job of {}: {}", session.getPeerName(), error.getMessage());
                 close();
@@ -101,7 +114,7 @@ final class RunningJob {
     }
 
     void close() {
-        state = State.CLOSED;
+        setState(State.CLOSED);
         tasks.values().forEach(task -> task.cancelSlowStep(Long.MAX_VALUE));
         tasks.clear();
         timer.cancel();
@@ -121,19 +134,20 @@ final class RunningJob {
     }
 
     private void runStep(CommittedReader.Step rows) {
-        state = State.COMPUTING;
+        setState(State.COMPUTING);
+        inputRowCount += rows.rowsBySource().stream()
+                .mapToLong(CommittedReader.SourceRows::rowCount)
+                .sum();
         JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
         List<WorkMeter.Step> work =
                 runningTasks.stream().map(task -> task.describeStep(step)).toList();
         int threadCount = Math.clamp(
-                Math.min(
-                        work.stream().mapToLong(WorkMeter.Step::rowCount).sum()
-                                / STEPS_PER_THREAD
-                                / endpoint.capacities().stepRowCount(),
-                        getHeapBytes() / HEAP_BYTES_PER_THREAD),
+                work.stream().mapToLong(WorkMeter.Step::rowCount).sum()
+                        / STEPS_PER_THREAD
+                        / endpoint.capacities().stepRowCount(),
                 1,
-                Math.min(runningTasks.size(), endpoint.scheduler().getCoreCount()));
+                Math.min(runningTasks.size(), findMaxThreadCount(endpoint)));
         List<CompletableFuture<Boolean>> results = new ArrayList<>();
         for (int thread = 0; thread < threadCount; thread++) {
             int[] indexes = IntStream.iterate(
@@ -152,7 +166,8 @@ final class RunningJob {
         if (isClosed()) {
             return;
         }
-        state = State.PAUSED;
+        setState(State.PAUSED);
+        stepCount++;
         peakBytes = Math.max(peakBytes, countAllocatedBytes() + reader.countBufferedBytes() + step.getDecodedBytes());
         isSliceDue |=
                 tasks.values().stream().mapToLong(RunningTask::getOutputBytes).sum() > getHeapBytes() / 32;
@@ -164,16 +179,29 @@ final class RunningJob {
                     || task.getOutputRowCount() >= endpoint.capacities().stepRowCount() / 2) {
                 ReplaySlice slice = task.takeSlice();
                 if (slice != null) {
-                    outbox.addMessage(new JobMessage.Output(index, slice, peakBytes));
+                    outbox.addMessage(new JobMessage.Output(index, slice, peakBytes, inputRowCount));
                 }
             }
         });
         isSliceDue = false;
         tasks.values().removeIf(task -> !task.isRunning());
         if (tasks.isEmpty()) {
+            LOG.debug(
+                    "Computed {} steps with {} rows for {}; nanoseconds by state: {}",
+                    stepCount,
+                    inputRowCount,
+                    session.getPeerName(),
+                    durationsByState);
             reader.close();
         }
         resumeJob();
+    }
+
+    private void setState(State newState) {
+        long now = endpoint.monotonicNanos();
+        durationsByState.merge(state, now - stateStartNanos, Long::sum);
+        stateStartNanos = now;
+        state = newState;
     }
 
     private long countAllocatedBytes() {

@@ -17,6 +17,7 @@ import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.dataflow.step.WorkMeter;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
+import org.australis.engine.aggregate.PaneSealer;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,10 @@ final class RunningTask {
     private final List<JobInput.ScanInput> inputs;
     private final List<Node> scans;
     private final @Nullable Node stage;
+
+    /** For each scan, what prepares its output for the owner's stage, or null. */
+    private final List<@Nullable PaneSealer> sealers = new ArrayList<>();
+
     private volatile @Nullable RunningStep runningStep;
     private @Nullable JobStep step;
     private @Nullable String failureReason;
@@ -123,6 +128,9 @@ final class RunningTask {
                 : new Node(
                         new QueryPlan.StageInput(false, task.stage().index()),
                         task.stage().start());
+        task.scans()
+                .forEach(scan ->
+                        sealers.add(PaneSealer.tryCreate(query.getEntry().plan(), scan.index())));
         outputs = createOutputs();
         sliceFrom = task.from();
     }
@@ -227,7 +235,8 @@ final class RunningTask {
             List<PortBatch> input = scan.cursor < limit ? next.decodeRows(inputs.get(port)) : List.of();
             for (Batch rows : scan.advanceTo(limit, input, new Span(cursor, next.getEnd()))) {
                 if (stage == null) {
-                    addOutput(port, rows);
+                    PaneSealer sealer = sealers.get(port);
+                    addOutput(port, sealer == null ? rows : sealer.sealPanes(rows));
                 } else {
                     stageInput.add(new PortBatch(port, rows));
                 }

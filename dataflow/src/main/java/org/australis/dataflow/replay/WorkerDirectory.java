@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -25,31 +28,49 @@ final class WorkerDirectory {
     /** Null after a change of the catalog. */
     private @Nullable List<String> workers;
 
+    private @Nullable CatalogSnapshot snapshot;
+
     /** {@code queries} is the host's live map. */
     WorkerDirectory(Endpoint endpoint, Map<Long, DeployedQuery> queries) {
         this.endpoint = endpoint;
         this.queries = queries;
     }
 
-    void clearOrder() {
+    void applyCatalog(CatalogSnapshot newSnapshot) {
+        snapshot = newSnapshot;
         workers = null;
     }
 
-    /** Returns the first worker that is neither suspended nor among {@code excludedNodes}, or null. */
+    /** Returns the first worker that is not suspended and occurs fewer than {@code maxJobCount} times in {@code busyNodes}, or null. */
     @Nullable
-    String findWorker(Collection<String> excludedNodes) {
-        if (workers == null) {
-            workers = listWorkers();
-        }
+    String findWorker(Collection<String> busyNodes, int maxJobCount) {
         retryNanosByNode.values().removeIf(retryNanos -> retryNanos <= endpoint.monotonicNanos());
-        return workers.stream()
-                .filter(node -> !retryNanosByNode.containsKey(node) && !excludedNodes.contains(node))
+        return getWorkers().stream()
+                .filter(node ->
+                        !retryNanosByNode.containsKey(node) && Collections.frequency(busyNodes, node) < maxJobCount)
                 .findFirst()
                 .orElse(null);
     }
 
     void suspendWorker(String node, long durationNanos) {
         retryNanosByNode.merge(node, endpoint.monotonicNanos() + durationNanos, Math::max);
+    }
+
+    /**
+     * Ranks the members of {@code partition} by the live work that a read would delay. One outside the half of the cluster with the fewest scans
+     * has the most, and then the preferred primary, whose event loop commits the live input and the backlog.
+     */
+    int rankLoad(PartitionId partition, String member) {
+        PartitionEntry entry = snapshot == null ? null : snapshot.find(PartitionEntry.KIND, partition.toString());
+        boolean isPrimary = entry != null && entry.members().indexOf(member) == 0;
+        return (getWorkers().contains(member) ? 0 : 2) + (isPrimary ? 1 : 0);
+    }
+
+    private List<String> getWorkers() {
+        if (workers == null) {
+            workers = listWorkers();
+        }
+        return workers;
     }
 
     private List<String> listWorkers() {

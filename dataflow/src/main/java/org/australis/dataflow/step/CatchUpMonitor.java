@@ -7,12 +7,14 @@ import org.australis.core.io.Timeouts;
  * computed twice, which may exceed the spare processing time. See journal/long-lookbacks.md.
  */
 public final class CatchUpMonitor {
-    /** A tentative lane that takes less than this fraction of a core is not what keeps the stable lane behind. */
-    private static final int MIN_COST_DIVISOR = 25;
-
-    private static final int PERIOD_SESSION_TIMEOUT_COUNT = 3;
-
     private final long periodNanos;
+
+    /** A tentative lane whose steps take less than this fraction of the time is not what keeps the stable lane behind. */
+    private final double minCostFraction;
+
+    /** The stable lane must reduce its lag by more than this fraction of the time. */
+    private final double minGainFraction;
+
     private long startNanos = Long.MAX_VALUE;
     private long startLag;
     private long lastSampleNanos;
@@ -20,8 +22,19 @@ public final class CatchUpMonitor {
     private boolean wasWaitingForInput;
     private long startLiveStepNanos;
 
-    public CatchUpMonitor(Timeouts timeouts) {
-        periodNanos = PERIOD_SESSION_TIMEOUT_COUNT * timeouts.sessionTimeoutNanos();
+    private CatchUpMonitor(long periodNanos, double minCostFraction, double minGainFraction) {
+        this.periodNanos = periodNanos;
+        this.minCostFraction = minCostFraction;
+        this.minGainFraction = minGainFraction;
+    }
+
+    public static CatchUpMonitor createForReplay(Timeouts timeouts) {
+        return new CatchUpMonitor(3 * timeouts.sessionTimeoutNanos(), 0.04, 0);
+    }
+
+    /** A standby has the last tentative lane, so it decides after its peer, and only against a lane that is busy most of the time. */
+    public static CatchUpMonitor createForStandby(Timeouts timeouts) {
+        return new CatchUpMonitor(6 * timeouts.sessionTimeoutNanos(), 0.5, 0.25);
     }
 
     /** Records that the stable lane waits for input, or needs no catching up. */
@@ -43,9 +56,9 @@ public final class CatchUpMonitor {
             return false;
         }
         boolean isDiverging = startNanos != Long.MAX_VALUE
-                && lag >= startLag
+                && (double) startLag - (double) lag <= minGainFraction * (now - startNanos)
                 && 2 * inputWaitNanos < now - startNanos
-                && (liveStepNanos - startLiveStepNanos) * MIN_COST_DIVISOR > now - startNanos;
+                && liveStepNanos - startLiveStepNanos > minCostFraction * (now - startNanos);
         startNanos = now;
         startLag = lag;
         inputWaitNanos = 0;

@@ -58,6 +58,11 @@ class LaneDriverTest {
         assertThat(driver.getStates().getStableState().isUsable()).isFalse();
         driver.setReplay(new BacklogSource() {
             @Override
+            public long getReplayFrontier() {
+                return Timestamps.BEGINNING;
+            }
+
+            @Override
             public boolean isStandby() {
                 return false;
             }
@@ -107,8 +112,8 @@ class LaneDriverTest {
 
         assertThat(head.listTentativeCounts()).containsExactly(10L, 10L, 10L, 10L);
         assertThat(head.getNewestLabel().missing())
-                .containsExactly(
-                        new MissingInput(MissingInput.Cause.ABSENT, "events", "region", List.of("b"), "", SECOND));
+                .containsExactly(new MissingInput(
+                        MissingInput.Cause.ABSENT, "events", "region", List.of("b"), "", SECOND, true));
         assertThat(head.getNewestLabel().absentSpans())
                 .containsExactly(new AbsentSpan(0, IntList.of(1, 2), SECOND, Timestamps.END, SECOND));
     }

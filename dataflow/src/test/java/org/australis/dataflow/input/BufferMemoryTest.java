@@ -80,6 +80,7 @@ class BufferMemoryTest {
         InputRows step =
                 reader.read(0, rows.size(), BOTH_STREAMS, true, false, 100_000).resultNow();
 
+        System.gc();
         cluster.world.runFor(31 * SECOND);
 
         assertThat(cluster.service.getStatistics().spilledBytes()).isZero();

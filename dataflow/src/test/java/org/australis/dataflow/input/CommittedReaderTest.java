@@ -26,7 +26,7 @@ class CommittedReaderTest {
     @Test
     void nextMemberContinuesWhereAKilledOneHasStopped() {
         cluster.members.forEach(member -> member.commitHistory(SEGMENT_COUNT));
-        CommittedReader reader = openReader();
+        CommittedReader reader = openReader(cluster);
         List<Long> times = readTimes(reader, END / 3);
         cluster.world.getProcess("a").kill();
         times.addAll(readTimes(reader, END));
@@ -37,11 +37,31 @@ class CommittedReaderTest {
     @Test
     void membersSendNoMoreThanTheWindowToAnIdleReader() {
         cluster.members.forEach(member -> member.commitHistory(SEGMENT_COUNT));
-        CommittedReader reader = openReader();
+        CommittedReader reader = openReader(cluster);
         cluster.world.runFor(30 * SECOND);
 
         assertThat(reader.countBufferedBytes()).isBetween(HEAP_BYTES / 12, HEAP_BYTES / 10);
         assertThat(readTimes(reader, END)).hasSize((int) END);
+    }
+
+    @Test
+    void waitingRowsAreOutsideTheHeapUntilTheReaderCloses() {
+        InputCluster largeCluster = new InputCluster(
+                1, new Capacities(1024, 4 << 20, 256, 32 << 20, 96 << 20, 64 << 20), List.of("home", "home"), true);
+        largeCluster.members.forEach(member -> member.commitHistory(SEGMENT_COUNT));
+        CommittedReader reader = openReader(largeCluster);
+        largeCluster.world.runFor(SECOND);
+        assertThat(largeCluster.service.getStatistics().spilledBytes()).isGreaterThan(reader.countBufferedBytes() / 2);
+
+        CommittedReader.Step step = largeCluster.world.await(reader.readStep(), SECOND);
+        reader.close();
+        assertThat(largeCluster.service.getStatistics().spilledBytes()).isZero();
+        openReader(largeCluster);
+        largeCluster.world.runFor(SECOND);
+
+        Batch rows = step.rowsBySource().getFirst().decoder().get();
+        assertThat(Arrays.copyOf(rows.times(), rows.rowCount()))
+                .containsExactlyInAnyOrder(LongStream.range(0, step.to()).toArray());
     }
 
     @Test
@@ -51,13 +71,13 @@ class CommittedReaderTest {
             member.appendLiveSegment(InputCluster.createSegment(
                     InputCluster.createSet(0, 1), END - 50, END, List.of(new InputCluster.Row(END - 1, 0, 0))));
         });
-        CommittedReader reader = openReader();
+        CommittedReader reader = openReader(cluster);
 
         assertThatThrownBy(() -> readTimes(reader, END))
                 .hasMessageContaining("no reachable node has committed the rows of table events in region home");
     }
 
-    private CommittedReader openReader() {
+    private static CommittedReader openReader(InputCluster cluster) {
         return cluster.service
                 .getCommittedInput()
                 .openReader(

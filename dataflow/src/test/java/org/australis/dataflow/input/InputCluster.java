@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -121,6 +122,8 @@ final class InputCluster {
         }
     }
 
+    private final UnaryOperator<String> regionFinder;
+
     final SimulatedWorld world;
     final List<Member> members;
     final InputService service;
@@ -133,6 +136,17 @@ final class InputCluster {
 
     /** Creates streams that start at time 0. A stream's name is its index. The partitions of all regions share each member's store. */
     InputCluster(long seed, Capacities capacities, List<String> regionsByStream, boolean hasStreamColumn) {
+        this(seed, capacities, regionsByStream, hasStreamColumn, node -> "region-" + node);
+    }
+
+    /** {@code regionFinder} returns the region of a member or of "reader". */
+    InputCluster(
+            long seed,
+            Capacities capacities,
+            List<String> regionsByStream,
+            boolean hasStreamColumn,
+            UnaryOperator<String> regionFinder) {
+        this.regionFinder = regionFinder;
         int streamCount = regionsByStream.size();
         world = new SimulatedWorld(seed);
         world.setCapacities(capacities);
@@ -192,7 +206,17 @@ final class InputCluster {
     /** Opens a reader of all streams, with a deadline of 2 s. */
     ScanReader openReader(Selection selection, boolean isUrgent) {
         ScanScope scope = new ScanScope(
-                1, table, table.streams(), null, _ -> true, false, Timestamps.END, selection, 2 * SECOND, isUrgent);
+                1,
+                table,
+                table.streams(),
+                null,
+                _ -> true,
+                false,
+                Timestamps.END,
+                selection,
+                2 * SECOND,
+                isUrgent,
+                isUrgent);
         return service.openReader(scope, new ScanReader.Listener() {
             @Override
             public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
@@ -219,15 +243,15 @@ final class InputCluster {
     private Endpoint startNode(String name) {
         ClusterConfig config = new ClusterConfig(
                 Stream.concat(MEMBER_NAMES.stream(), Stream.of("reader"))
-                        .map(node -> new ClusterConfig.Node(node, "region-" + node, "localhost", 0, ""))
+                        .map(node -> new ClusterConfig.Node(node, regionFinder.apply(node), "localhost", 0, ""))
                         .toList(),
                 List.of("a"),
                 Map.of());
         return Endpoints.create(
                 name,
-                "region-" + name,
+                regionFinder.apply(name),
                 config,
-                world.addProcess(name, "region-" + name).start(),
+                world.addProcess(name, regionFinder.apply(name)).start(),
                 "token",
                 true,
                 world::fail);

@@ -331,6 +331,21 @@ class InputProtocolTest {
         }
     }
 
+    @Test
+    void spansThatASecondMemberReplaysDoNotEndAStall() {
+        cluster.members.forEach(member -> member.commitEntry(COMMITTED_SEGMENT));
+        second.appendLiveSegment(createSegment(BOTH_STREAMS, 10, 20, List.of()));
+        ScanReader reader = cluster.openReader();
+        world.runFor(2 * SECOND);
+        assertThat(cluster.liveSpans).isEmpty();
+
+        world.getProcess("a").kill();
+        world.runFor(SECOND / 2);
+
+        assertThat(cluster.liveSpans).isNotEmpty();
+        assertThat(reader.findStallCause()).extracting(MissingInput::cause).containsExactly(MissingInput.Cause.SILENT);
+    }
+
     private InputRows readOffer(ScanReader reader) {
         first.offerSegment(OFFERED_SEGMENT);
         world.runFor(SECOND);

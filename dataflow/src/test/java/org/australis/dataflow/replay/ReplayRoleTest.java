@@ -67,6 +67,49 @@ class ReplayRoleTest {
     }
 
     @Test
+    void standbyReplacesAPeerThatIsSlowerThanTwiceRealTime() {
+        replayFor(25 * SECOND, 1, 10);
+
+        assertThat(standby.role.getState()).isEqualTo(State.REPLAYING);
+        assertThat(leader.role.getState()).isEqualTo(State.STANDING_BY);
+        replayFor(45 * SECOND, 1, 10);
+        assertThat(standby.frontier).isGreaterThan(450 * SECOND);
+        assertThat(leader.role.getState()).isEqualTo(State.STANDING_BY);
+    }
+
+    @Test
+    void fasterOfTwoSlowReplicasKeepsTheReplay() {
+        replayFor(50 * SECOND, 1.5, 0.2);
+
+        for (int second = 0; second < 200; second++) {
+            replayFor(SECOND, 1.5, 0.2);
+            assertThat(leader.role.getState()).isEqualTo(State.REPLAYING);
+            assertThat(standby.role.getState()).isEqualTo(State.STANDING_BY);
+        }
+    }
+
+    @Test
+    void equallySlowReplicasChangeRolesOnce() {
+        replayFor(25 * SECOND, 1, 1);
+
+        for (int second = 0; second < 200; second++) {
+            replayFor(SECOND, 1, 1);
+            assertThat(standby.role.getState()).isEqualTo(State.REPLAYING);
+            assertThat(leader.role.getState()).isEqualTo(State.STANDING_BY);
+        }
+    }
+
+    @Test
+    void standbyWaitsForAFastPeerAndForOneThatFollowsTheCommits() {
+        replayFor(60 * SECOND, 3, 10);
+        leader.frontier = COMMITTED_FRONTIER - 20 * SECOND;
+        replayFor(60 * SECOND, 0.1, 10);
+
+        assertThat(leader.role.getState()).isEqualTo(State.REPLAYING);
+        assertThat(standby.role.getState()).isEqualTo(State.STANDING_BY);
+    }
+
+    @Test
     void standbyTakesOverFromASilentPeer() {
         isConnected = false;
         runFor(9 * SECOND / 4, () -> {});
@@ -105,6 +148,17 @@ class ReplayRoleTest {
         standby.role.beginInstallation(nowNanos);
         runFor(5 * SECOND, () -> leader.frontier += TICK_NANOS);
         assertThat(standby.role.getState()).isEqualTo(State.REPLAYING);
+    }
+
+    /** A replica advances at its multiple of real time while it replays, and otherwise copies the other's frontier. */
+    private void replayFor(long durationNanos, double leaderSpeed, double standbySpeed) {
+        runFor(durationNanos, () -> {
+            long maxFrontier = Math.max(leader.frontier, standby.frontier);
+            for (Replica replica : replicas) {
+                long advance = (long) (TICK_NANOS * (replica.equals(leader) ? leaderSpeed : standbySpeed));
+                replica.frontier = replica.role.isStandby() ? maxFrontier : replica.frontier + advance;
+            }
+        });
     }
 
     private void runFor(long durationNanos, Runnable tickAction) {

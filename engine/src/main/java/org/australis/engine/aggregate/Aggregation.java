@@ -75,9 +75,15 @@ record Aggregation(
 
     /** Returns the column of a state batch that is NULL unless the group has a value beyond an {@link AggregateCall#cutoff}, or -1. */
     int findCutoffColumn() {
+        int state = findCutoffState();
+        return state < 0 ? -1 : firstStateColumns[state];
+    }
+
+    /** Returns the index of the state in {@link #findCutoffColumn}, or -1. */
+    int findCutoffState() {
         for (int index = 0; index < states.size(); index++) {
             if (states.get(index).cutoff() != null) {
-                return firstStateColumns[index];
+                return index;
             }
         }
         return -1;

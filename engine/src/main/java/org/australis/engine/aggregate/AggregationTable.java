@@ -6,6 +6,7 @@ import java.util.List;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.BucketState;
@@ -42,7 +43,36 @@ final class AggregationTable implements BucketState {
         return groups.size();
     }
 
-    /** Returns the number of results that overflowed their type in {@link #buildResults}. */
+    int countRequiredGroups() {
+        int count = 0;
+        for (int group = 0; group < groups.size(); group++) {
+            count += isRequired(group) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /**
+     * Returns this table, or a copy with only the required groups if a result has a size limit. Which other groups a table has depends on the
+     * edges of steps, so they must not fail a query.
+     */
+    AggregationTable excludeOmissibleText() {
+        boolean hasText = aggregation.calls().stream()
+                .anyMatch(call -> call.result().type().physicalType() == PhysicalType.BYTES);
+        if (!hasText || countRequiredGroups() == groups.size()) {
+            return this;
+        }
+        AggregationTable required = new AggregationTable(aggregation, 0);
+        required.importState(BatchChunks.filterRows(exportState(), this::isRequired));
+        return required;
+    }
+
+    /** Returns false if an {@link AggregateCall#cutoff} allows omitting {@code group}. */
+    private boolean isRequired(int group) {
+        int state = aggregation.findCutoffState();
+        return state < 0 || ((NumericExtremumAccumulator) accumulators[state]).hasValue(group);
+    }
+
+    /** Returns the number of results of required groups that overflowed their type in {@link #buildResults}. */
     long getErrorCount() {
         return errorCount;
     }
@@ -183,7 +213,9 @@ final class AggregationTable implements BucketState {
     private Column buildSumColumn(AggregateCall call, SumAccumulator sums, long[] valueCounts) {
         ColumnBuilder result = new ColumnBuilder(call.result().type().physicalType(), valueCounts.length);
         for (int group = 0; group < valueCounts.length; group++) {
-            errorCount += sums.appendResult(call, group, valueCounts[group], result);
+            if (sums.appendResult(call, group, valueCounts[group], result) > 0 && isRequired(group)) {
+                errorCount++;
+            }
         }
         return result.build();
     }

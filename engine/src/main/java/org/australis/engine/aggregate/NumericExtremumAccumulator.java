@@ -83,7 +83,7 @@ final class NumericExtremumAccumulator implements Accumulator {
         ColumnBuilder builder = new ColumnBuilder(type, groupCount);
         for (int group = 0; group < groupCount; group++) {
             long bits = extrema[group] ^ inversion;
-            if (extrema[group] == NO_VALUE && !groupsWithLowestValue.get(group)) {
+            if (!hasValue(group)) {
                 builder.appendNull();
 
             } else if (type == PhysicalType.LONG) {
@@ -93,6 +93,10 @@ final class NumericExtremumAccumulator implements Accumulator {
             }
         }
         return List.of(builder.build());
+    }
+
+    boolean hasValue(int group) {
+        return extrema[group] != NO_VALUE || groupsWithLowestValue.get(group);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
@@ -23,10 +24,17 @@ final class PaneTree {
     /** How many dependent states are skipped in the time of merging one. */
     private static final int SKIPPED_STATES_PER_MERGE = 64;
 
+    /** More windows would share little more work, and each would merge the keys of all. */
+    private static final int MAX_JOINT_WINDOW_COUNT = 16;
+
+    /** The largest table that is copied for overlapping windows, because the state's estimate omits the copies. */
+    private static final long MAX_COPIED_TABLE_BYTES = 1 << 20;
+
     /** Takes the position of the pane count of checkpoint version 3. */
     private static final long DIVIDED_STATES_MARKER = -1;
 
     private final Aggregation aggregation;
+    private final long windowSize;
     /** Level 0 holds the panes. The higher levels hold only a cache, and are not part of a checkpoint. */
     private final List<Level> levels = new ArrayList<>();
 
@@ -39,6 +47,7 @@ final class PaneTree {
 
     PaneTree(Aggregation aggregation, long paneWidth, long windowSize) {
         this.aggregation = aggregation;
+        this.windowSize = windowSize;
         long width = paneWidth;
         levels.add(new Level(width, new TreeMap<>()));
         // A block is worth its memory only if several windows contain it.
@@ -49,8 +58,35 @@ final class PaneTree {
     }
 
     void addPane(long start, AggregationTable pane) {
-        putBlock(levels.getFirst(), start, SealedStates.encodeStates(pane.exportState(), aggregation));
-        lastPaneGroupCount = pane.getGroupCount();
+        sealPane(pane.exportState(), start);
+    }
+
+    void addSealedPane(long start, SealedStates states, int stateCount) {
+        putBlock(levels.getFirst(), start, states);
+        lastPaneGroupCount = stateCount;
+    }
+
+    /**
+     * Seals the panes of {@code states}, which has all of their states. Returns false, and adds nothing, unless the pane starts in
+     * column 0 are ascending multiples of the pane width below {@code startLimit}.
+     */
+    boolean tryAddPanes(Batch states, long startLimit) {
+        long[] starts = states.getLongs(0);
+        int rowCount = states.rowCount();
+        long paneWidth = levels.getFirst().width();
+        for (int row = 0; row < rowCount; row = PaneSealer.findPaneEnd(states, row)) {
+            if (starts[row] >= startLimit
+                    || Math.floorMod(starts[row], paneWidth) != 0
+                    || (row > 0 && starts[row] < starts[row - 1])) {
+                return false;
+            }
+        }
+        PaneSealer.forEachPane(states, this::sealPane);
+        return true;
+    }
+
+    private void sealPane(Batch states, long start) {
+        addSealedPane(start, SealedStates.encodeStates(states, aggregation), states.rowCount());
     }
 
     /** Returns the start of the first pane at or after {@code time}, or END. */
@@ -60,15 +96,81 @@ final class PaneTree {
 
     /** Merges the panes in {@code [from, to)}, possibly without the groups short of a cutoff. No pane may be added to that span afterwards. */
     AggregationTable mergeWindow(long from, long to) {
-        // If a cutoff leaves few groups, merging them from every pane saves the memory of the cache.
-        long uncachedCost = levels.getFirst().blocks().size()
-                * (1L + lastWindowGroupCount + lastPaneGroupCount / SKIPPED_STATES_PER_MERGE);
-        boolean usesCache =
-                aggregation.findCutoffColumn() < 0 || uncachedCost > (long) CACHED_WINDOW_COST * lastPaneGroupCount;
+        List<SealedStates> blocks = listBlocks(from, to, usesCache() ? levels.size() - 1 : 0);
+        KeyFilter keys = SealedStates.findRequiredKeys(blocks);
         AggregationTable window = new AggregationTable(aggregation, lastWindowGroupCount);
-        SealedStates.mergeWindow(listBlocks(from, to, usesCache ? levels.size() - 1 : 0), aggregation, window);
+        blocks.forEach(block -> block.mergeStates(keys, aggregation, window));
         lastWindowGroupCount = window.getGroupCount();
         return window;
+    }
+
+    /**
+     * Merges the non-empty hopping window at {@code firstStart} like {@link #mergeWindow}, and any number of its successors that start before
+     * {@code startLimit}. Passes them to {@code output} in order, and returns the start of the last.
+     */
+    long mergeWindows(long firstStart, long slide, long startLimit, ObjLongConsumer<AggregationTable> output) {
+        long lastStart = firstStart;
+        if (!usesCache()) {
+            long commonPane = levels.getFirst().blocks().lowerKey(firstStart + windowSize);
+            long maxOffset = Math.min(windowSize / 2, Math.min(commonPane, startLimit - 1) - firstStart);
+            lastStart += Math.min(maxOffset / slide, MAX_JOINT_WINDOW_COUNT - 1) * slide;
+        }
+        if (lastStart == firstStart) {
+            output.accept(mergeWindow(firstStart, firstStart + windowSize), firstStart);
+        } else {
+            JointWindows windows = new JointWindows(
+                    slide, SealedStates.findRequiredKeys(listBlocks(firstStart, lastStart + windowSize, 0)), output);
+            AggregationTable table = new AggregationTable(aggregation, lastWindowGroupCount);
+            windows.mergePanes(lastStart, firstStart + windowSize, table);
+            windows.completeWindows(firstStart, lastStart, table);
+        }
+        return lastStart;
+    }
+
+    /** Overlapping windows with the keys that any of them requires. Each half of them merges its common panes once. */
+    private final class JointWindows {
+        private final long slide;
+        private final KeyFilter keys;
+        private final ObjLongConsumer<AggregationTable> output;
+
+        JointWindows(long slide, KeyFilter keys, ObjLongConsumer<AggregationTable> output) {
+            this.slide = slide;
+            this.keys = keys;
+            this.output = output;
+        }
+
+        /** Emits the windows from {@code firstStart} to {@code lastStart}. It consumes {@code table}, which has their common panes. */
+        void completeWindows(long firstStart, long lastStart, AggregationTable table) {
+            if (firstStart == lastStart) {
+                lastWindowGroupCount = table.countRequiredGroups();
+                output.accept(table, firstStart);
+            } else if (table.estimateBytes() > MAX_COPIED_TABLE_BYTES) {
+                for (long start = firstStart; start <= lastStart; start += slide) {
+                    output.accept(mergeWindow(start, start + windowSize), start);
+                }
+            } else {
+                long middle = firstStart + (lastStart - firstStart) / slide / 2 * slide;
+                AggregationTable copy = new AggregationTable(aggregation, 0);
+                copy.copyFrom(table);
+                mergePanes(middle, lastStart, copy);
+                completeWindows(firstStart, middle, copy);
+                mergePanes(firstStart + windowSize, middle + slide + windowSize, table);
+                completeWindows(middle + slide, lastStart, table);
+            }
+        }
+
+        void mergePanes(long from, long to, AggregationTable table) {
+            listBlocks(from, to, 0).forEach(pane -> pane.mergeStates(keys, aggregation, table));
+        }
+    }
+
+    /** If a cutoff leaves few groups, merging them from every pane saves the memory of the cache. */
+    private boolean usesCache() {
+        long paneCount = Math.min(
+                levels.getFirst().blocks().size(),
+                windowSize / levels.getFirst().width());
+        long uncachedCost = paneCount * (1L + lastWindowGroupCount + lastPaneGroupCount / SKIPPED_STATES_PER_MERGE);
+        return aggregation.findCutoffColumn() < 0 || uncachedCost > (long) CACHED_WINDOW_COST * lastPaneGroupCount;
     }
 
     void removeBefore(long time) {
@@ -92,7 +194,7 @@ final class PaneTree {
     /** A chunked {@code writer} shares the panes instead of copying them. */
     void writeState(WireWriter writer) {
         List<ChunkedBytes> encodings = new ArrayList<>();
-        levels.getFirst().blocks().values().forEach(pane -> pane.appendEncoding(encodings));
+        levels.getFirst().blocks().values().forEach(pane -> encodings.add(ChunkedBytes.wrapArray(pane.getEncoding())));
         writer.writeVarLong(DIVIDED_STATES_MARKER);
         writer.writeList(levels.getFirst().blocks().keySet(), WireWriter::writeLong);
         writer.writeChunks(ChunkedBytes.concatenateParts(encodings));
@@ -101,7 +203,7 @@ final class PaneTree {
     void readState(WireReader reader) {
         if (reader.duplicate().readVarLong() != DIVIDED_STATES_MARKER) {
             for (int count = reader.readCount(reader.remaining()); count > 0; count--) {
-                putBlock(levels.getFirst(), reader.readLong(), SealedStates.readUndividedStates(reader));
+                putBlock(levels.getFirst(), reader.readLong(), SealedStates.readUndividedStates(reader, aggregation));
             }
             return;
         }

@@ -35,6 +35,12 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     /** The pane that was created last, or null if any pane has completed since. */
     private @Nullable AggregationTable newestPane;
 
+    /**
+     * The only input batch of the current step, if its states may be sealed without merging. It is null at a boundary, and counts as
+     * the step's input, not as state.
+     */
+    private @Nullable Batch unmergedStates;
+
     private long errorCount;
 
     public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart) {
@@ -67,7 +73,28 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        openPanes.addRows(batch);
+        if (canSealInput(node) && PaneSealer.isSealed(batch)) {
+            PaneSealer.readPanes(batch, sealedPanes::addSealedPane);
+            return;
+        }
+        mergeInputStates();
+        if (canSealInput(node) && openPanes.estimateBytes() == 0) {
+            unmergedStates = batch;
+        } else {
+            openPanes.addRows(batch);
+        }
+    }
+
+    /** A port supplies the states of a PARTIAL aggregate, whose keys are distinct. A projection in between may have dropped a key. */
+    static boolean canSealInput(PlanNode.WindowAggregate node) {
+        return node.phase() == Phase.FINAL && node.slide() != node.size() && node.input() instanceof PlanNode.Input;
+    }
+
+    private void mergeInputStates() {
+        if (unmergedStates != null) {
+            openPanes.addRows(unmergedStates);
+            unmergedStates = null;
+        }
     }
 
     @Override
@@ -97,8 +124,12 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     public void advance(long boundary, Consumer<Batch> output) {
 
         long endLimit = Timestamps.subtract(boundary, node.delay());
-        openPanes.removeBefore(
-                Timestamps.subtract(endLimit, paneWidth), (start, pane) -> completePane(start, pane, output));
+        long paneStartLimit = Timestamps.subtract(endLimit, paneWidth);
+        if (unmergedStates != null && sealedPanes.tryAddPanes(unmergedStates, paneStartLimit)) {
+            unmergedStates = null;
+        }
+        mergeInputStates();
+        openPanes.removeBefore(paneStartLimit, (start, pane) -> completePane(start, pane, output));
         if (node.cumulative()) {
             emitCumulativeWindows(endLimit, output);
         } else {
@@ -184,8 +215,12 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
                 // The pane is in no window: it precedes the query's first one, or the slide exceeds the size.
                 minWindowStart = start;
             } else if (start < startLimit) {
-                emitSealedPanes(start, start + node.size(), output);
-                minWindowStart = start + node.slide();
+                long lastStart = sealedPanes.mergeWindows(
+                        start,
+                        node.slide(),
+                        startLimit,
+                        (window, windowStart) -> emitWindow(windowStart, windowStart + node.size(), window, output));
+                minWindowStart = lastStart + node.slide();
             } else {
                 return;
             }
@@ -201,13 +236,10 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
             if (end >= endLimit) {
                 return;
             }
-            emitSealedPanes(lastPane - Math.floorMod(lastPane, node.size()), end, output);
+            long start = lastPane - Math.floorMod(lastPane, node.size());
+            emitWindow(start, end, sealedPanes.mergeWindow(start, end), output);
             minWindowStart = end;
         }
-    }
-
-    private void emitSealedPanes(long start, long end, Consumer<Batch> output) {
-        emitWindow(start, end, sealedPanes.mergeWindow(start, end), output);
     }
 
     private static long findFirstWindowStart(PlanNode.WindowAggregate node, long queryStart) {
@@ -218,7 +250,8 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     }
 
     private void emitWindow(long start, long end, AggregationTable window, Consumer<Batch> output) {
-        BatchChunks.emitChunks(window.buildResults(end + node.delay(), start, end), output);
-        errorCount += window.getErrorCount();
+        AggregationTable table = window.excludeOmissibleText();
+        BatchChunks.emitChunks(table.buildResults(end + node.delay(), start, end), output);
+        errorCount += table.getErrorCount();
     }
 }

@@ -1,6 +1,7 @@
 package org.australis.engine.state;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,20 +44,17 @@ public final class BatchChunks {
         emitChunks(batch, chunk -> DividedBatchCodec.writeBatch(writer, chunk));
     }
 
-    /** Decodes the chunks twice, so that they are not all in memory beside their concatenation. */
+    /** Decodes several chunks twice, so that they are not all in memory beside their concatenation. */
     public static Batch readBatch(WireReader reader) {
-        List<WireReader> parts = reader.readList(DividedBatchCodec::skipParts).stream()
-                .flatMap(List::stream)
-                .toList();
+        List<WireReader> parts = new ArrayList<>();
+        reader.readList(DividedBatchCodec::skipParts).forEach(parts::addAll);
+        if (parts.size() == 1) {
+            return readChunk(parts.getFirst());
+        }
         return Batch.concatenate(new AbstractList<Batch>() {
             @Override
             public Batch get(int index) {
-                Batch part = DividedBatchCodec.readBatch(parts.get(index).duplicate());
-                if (part.rowCount() > MAX_CHUNK_ROW_COUNT) {
-                    throw reader.createError(
-                            "a chunk has " + part.rowCount() + " rows, above the limit of " + MAX_CHUNK_ROW_COUNT);
-                }
-                return part;
+                return readChunk(parts.get(index).duplicate());
             }
 
             @Override
@@ -64,6 +62,15 @@ public final class BatchChunks {
                 return parts.size();
             }
         });
+    }
+
+    private static Batch readChunk(WireReader reader) {
+        Batch chunk = DividedBatchCodec.readBatch(reader);
+        if (chunk.rowCount() > MAX_CHUNK_ROW_COUNT) {
+            throw reader.createError(
+                    "a chunk has " + chunk.rowCount() + " rows, above the limit of " + MAX_CHUNK_ROW_COUNT);
+        }
+        return chunk;
     }
 
     /** Returns the rows whose indexes satisfy {@code predicate}, which is {@code batch} itself if all do. */

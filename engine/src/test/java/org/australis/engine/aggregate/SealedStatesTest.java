@@ -25,6 +25,7 @@ import org.australis.engine.operator.TestRow;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.RowSelection;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,26 @@ class SealedStatesTest {
                 .isLessThan(pipeline.estimateStateBytes() / 4);
     }
 
+    @Test
+    void sealingAllocatesNoDecodedCopyOfTheStates() {
+        Aggregation aggregation = Aggregation.create(SCHEMA, List.of(1), createCalls(CUTOFF), false);
+        List<TestRow> rows = new ArrayList<>();
+        for (int key = 0; key < KEY_COUNT; key++) {
+            rows.add(TestRow.of(0, 0L, key, 1.0 / (key + 1)));
+        }
+        AggregationTable pane = new AggregationTable(aggregation, KEY_COUNT);
+        pane.addRows(TestRow.toBatch(SCHEMA, rows), RowSelection.selectFirst(KEY_COUNT));
+        Batch states = pane.exportState();
+        SealedStates.encodeStates(states, aggregation);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+        SealedStates sealed = SealedStates.encodeStates(states, aggregation);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
+                .isLessThan(states.estimateBytes() + sealed.estimateBytes());
+    }
+
     private static Batch selectPassingRows(Batch rows) {
         return BatchChunks.filterRows(rows, row -> rows.getDoubles(MAXIMUM_COLUMN)[row] >= CUTOFF);
     }
@@ -118,12 +139,15 @@ class SealedStatesTest {
         return Batch.concatenate(outputs);
     }
 
-    private static PipelineFactory compileWindow(@Nullable Double cutoff) {
-        List<AggregateCall> calls = List.of(
+    private static List<AggregateCall> createCalls(@Nullable Double cutoff) {
+        return List.of(
                 new AggregateCall(
                         AggregateCall.Kind.SUM, 2, DataType.DOUBLE, false, new Field("total", DataType.DOUBLE)),
                 new AggregateCall(AggregateCall.Kind.MAX, 2, DataType.DOUBLE, false, new Field("peak", DataType.DOUBLE))
                         .withCutoff(cutoff));
+    }
+
+    private static PipelineFactory compileWindow(@Nullable Double cutoff) {
         return PipelineCompiler.compile(
                 new PlanNode.WindowAggregate(
                         new PlanNode.Input(0, SCHEMA),
@@ -133,7 +157,7 @@ class SealedStatesTest {
                         40,
                         -1,
                         List.of(1),
-                        calls),
+                        createCalls(cutoff)),
                 new PipelineOptions(Timestamps.BEGINNING, Map.of(), Long.MAX_VALUE));
     }
 }

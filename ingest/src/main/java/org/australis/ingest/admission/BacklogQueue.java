@@ -37,6 +37,9 @@ final class BacklogQueue {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Deque<QueuedSegment> segments = new ArrayDeque<>();
     private long queuedBytes;
+    /** {@link Primary#getLiveByteCount} at the last commit of backlog, which may be of an earlier term. */
+    private long countedLiveBytes;
+
     private boolean admissionScheduled;
 
     /** {@code admitter} sends the receipt of a segment, whether or not {@code member} is the primary. */
@@ -135,10 +138,14 @@ final class BacklogQueue {
 
     private void awaitCommit(Primary primary, long byteCount) {
         window.recordAdmission(byteCount);
+        long priorLiveBytes = primary.getLiveByteCount();
         Futures.addCallbacks(
                 primary.awaitCommit(),
                 _ -> {
-                    window.recordCommit(byteCount, primary.getQueueNanos(), !segments.isEmpty());
+                    long liveBytes =
+                            Math.max(0, primary.getLiveByteCount() - Math.max(priorLiveBytes, countedLiveBytes));
+                    countedLiveBytes = primary.getLiveByteCount();
+                    window.recordCommit(byteCount, liveBytes, primary.getQueueNanos(), !segments.isEmpty());
                     scheduleAdmission();
                 },
                 _ -> window.recordAbort(byteCount));

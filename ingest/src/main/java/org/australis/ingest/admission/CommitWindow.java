@@ -28,14 +28,17 @@ final class CommitWindow {
     }
 
     /**
-     * Per round trip, the window grows by a quarter at most and halves at most.
+     * Per round trip, the bytes in flight grow by a quarter at most, and the window halves at most. Live bytes count, so
+     * that the growth on a busy partition does not start from {@link #MIN_BYTES} with each of its long round trips.
      *
+     * @param liveByteCount the live bytes that were logged during the commit, and that no earlier call has counted
      * @param isLimiting whether backlog waits for the window; an unused window does not grow
      */
-    void recordCommit(long byteCount, long queueNanos, boolean isLimiting) {
+    void recordCommit(long byteCount, long liveByteCount, long queueNanos, boolean isLimiting) {
         uncommittedBytes -= byteCount;
         double gain = Math.clamp(1 - (double) queueNanos / TARGET_QUEUE_NANOS, -0.5, isLimiting ? MAX_GAIN : 0);
-        windowBytes = Math.clamp(windowBytes + (long) (gain * byteCount), MIN_BYTES, MAX_BYTES);
+        long changeBytes = (long) (gain * (gain > 0 ? byteCount + liveByteCount : byteCount));
+        windowBytes = Math.clamp(windowBytes + changeBytes, MIN_BYTES, MAX_BYTES);
     }
 
     /** Returns the credit of bytes whose term has ended. The next term may have other links. */

@@ -32,12 +32,16 @@ import org.slf4j.LoggerFactory;
 public final class SourceGateway {
     private static final Logger LOG = LoggerFactory.getLogger(SourceGateway.class);
     private static final int ANNOUNCED_TERM_COUNT = 8;
+    /** The sources share the credit of this many connections as the limit of one poll. */
+    private static final int READ_CREDIT_COUNT = 4;
 
     private final Catalog catalog;
     private final Member member;
     private final Sequencer sequencer;
     private final ClockGuard clockGuard;
+    private final ColumnGuard columnGuard;
     private final BacklogQueue backlogQueue;
+    private final int creditBytes;
     private final Map<Session, Watcher> watchers = new LinkedHashMap<>();
     /** The largest index in any receipt, per source. It is shared by a source's two sessions. */
     private final Map<String, Long> receiptIndexes = new HashMap<>();
@@ -57,6 +61,8 @@ public final class SourceGateway {
         this.member = member;
         this.sequencer = sequencer;
         this.clockGuard = clockGuard;
+        columnGuard = new ColumnGuard(catalog, member.getEntry().id().table());
+        creditBytes = environment.capacities().creditBytes();
         backlogQueue = new BacklogQueue(environment, member, this::answerSegment);
     }
 
@@ -123,6 +129,7 @@ public final class SourceGateway {
 
     void removeSession(Session session) {
         backlogQueue.removeSession(session);
+        columnGuard.removeSession(session);
         watchers.remove(session);
         if (watchers.keySet().stream().noneMatch(other -> other.getPeerName().equals(session.getPeerName()))) {
             receiptIndexes.remove(session.getPeerName());
@@ -151,6 +158,8 @@ public final class SourceGateway {
     }
 
     void handleSegment(Session session, SourceMessage.Segment message) {
+        // A saturated loop polls rarely. With the default limit, it would read less than a fast source sends.
+        session.raiseReadLimit(creditBytes / Math.max(1, Math.ceilDiv(watchers.size(), READ_CREDIT_COUNT)));
         if (watchers.containsKey(session)) {
             answerSegment(session, message);
         } else {
@@ -244,6 +253,10 @@ public final class SourceGateway {
             if (!clockGuard.admitSegment(session.getPeerName(), segment)) {
                 return deferral;
             }
+        } catch (UnknownColumnException refusal) {
+            return columnGuard.confirmRefusal(session, refusal.columnCount)
+                    ? new MemberMessage.Receipt(message.id(), null, refusal)
+                    : deferral;
         } catch (AustralisException refusal) {
             return new MemberMessage.Receipt(message.id(), null, refusal);
         }

@@ -275,10 +275,10 @@ public final class Chunk {
         List<LogEntry> expectedEntries = List.copyOf(
                 getEntries().subList((int) (range.firstIndex() - firstIndex), (int) (range.endIndex() - firstIndex)));
         int expectedTruncationCount = truncationCount.get();
-        return () -> storage.prepareRead(path, range.position(), range.byteCount())
+        return allocator -> storage.prepareRead(path, range.position(), range.byteCount(), allocator)
                 .thenApply(reader -> () -> {
                     try {
-                        RecordBlock block = new RecordBlock(reader.get());
+                        RecordBlock block = new RecordBlock(reader.get(), range.byteCount());
                         block.requireEntries(expectedEntries);
                         return block;
                     } catch (AustralisException | UnreadableDataException exception) {
@@ -309,11 +309,28 @@ public final class Chunk {
     }
 
     public void append(EncodedEntry entry) {
-        byte[] header = new EntryHeader(getEndIndex(), appendedRowsEnd, terms.lastId()).encodeHeader(version);
-        positions.add(load().append(header, entry.bytes(), entry.bytes().length));
-        entries.add(entry.entry());
-        terms = terms.appendEntry(entry.entry());
-        if (entry.entry() instanceof LogEntry.Segment segment) {
+        addEntry(load().append(encodeNextHeader(), entry.bytes(), entry.bytes().length), entry.entry());
+    }
+
+    /** A record that has the header that {@link #append} would give it is stored as it is, with its checksum. */
+    void appendRecord(RecordBlock block, RecordBlock.Entry entry) {
+        if (block.hasHeader(entry, encodeNextHeader())) {
+            int length = entry.endOffset() - entry.recordOffset();
+            addEntry(load().appendVerifiedRecord(block.getBytes(), entry.recordOffset(), length), entry.entry());
+        } else {
+            append(block.copyEntry(entry));
+        }
+    }
+
+    private byte[] encodeNextHeader() {
+        return new EntryHeader(getEndIndex(), appendedRowsEnd, terms.lastId()).encodeHeader(version);
+    }
+
+    private void addEntry(long position, LogEntry entry) {
+        positions.add(position);
+        entries.add(entry);
+        terms = terms.appendEntry(entry);
+        if (entry instanceof LogEntry.Segment segment) {
             appendedRowsEnd = Math.max(appendedRowsEnd, segment.rowsEnd());
         }
     }

@@ -11,7 +11,7 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,7 +40,12 @@ public final class EntryLog {
     /** Reads the entries that a range had when the reader was created. */
     public interface RangeReader {
         /** The supplier reads and verifies the records, so call it on a worker. It throws if they are damaged or have left the log. */
-        CompletableFuture<Supplier<RecordBlock>> prepareRead();
+        default CompletableFuture<Supplier<RecordBlock>> prepareRead() {
+            return prepareRead(byte[]::new);
+        }
+
+        /** Like {@link #prepareRead()}. The block may use an array of {@code allocator}, which may be longer than requested. */
+        CompletableFuture<Supplier<RecordBlock>> prepareRead(IntFunction<byte[]> allocator);
     }
 
     /** Receives segments. */
@@ -60,6 +65,8 @@ public final class EntryLog {
     private Chunk activeChunk;
     private Chunk contiguousChunk;
     private List<LogGap> gaps = List.of();
+    /** {@link #evictOldEntries} skips the chunks before this index. */
+    private long cachedStartIndex;
 
     /**
      * Opens or creates a log. Call {@link #sync} and wait for it before appending.
@@ -132,6 +139,7 @@ public final class EntryLog {
             throw exception;
         }
         contiguousChunk = activeChunk;
+        cachedStartIndex = activeChunk.getFirstIndex();
         updateBounds();
     }
 
@@ -217,6 +225,19 @@ public final class EntryLog {
 
     /** Appends an entry, or throws and appends nothing. */
     public void append(EncodedEntry entry) {
+        prepareActiveChunk();
+        activeChunk.append(entry);
+        groupSync.setWrittenIndex(getLastIndex());
+    }
+
+    /** Like {@link #append}, for an entry of {@code block}. */
+    public void appendRecord(RecordBlock block, RecordBlock.Entry entry) {
+        prepareActiveChunk();
+        activeChunk.appendRecord(block, entry);
+        groupSync.setWrittenIndex(getLastIndex());
+    }
+
+    private void prepareActiveChunk() {
         if (activeChunk.getSummary() != null
                 || isActiveChunkDamaged()
                 || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
@@ -227,8 +248,6 @@ public final class EntryLog {
                     activeChunk.computeRowsEnd(),
                     activeChunk.getTerms().lastId());
         }
-        activeChunk.append(entry);
-        groupSync.setWrittenIndex(getLastIndex());
     }
 
     /**
@@ -238,20 +257,17 @@ public final class EntryLog {
         return loadChunk(range.firstIndex()).createReader(range);
     }
 
-    /** Reads a range that {@link #findRange} has just returned, and passes it to {@code mapper}, on a background worker. */
-    public <T> CompletableFuture<T> readInBackground(EntryRange range, Function<RecordBlock, T> mapper) {
+    /**
+     * Reads a range that {@link #findRange} has just returned, on a background worker. Fails with UNAVAILABLE if the log has
+     * lost it meanwhile.
+     */
+    public CompletableFuture<List<EncodedEntry>> readEntries(EntryRange range) {
         return createReader(range)
                 .prepareRead()
-                .thenCompose(reader -> scheduler.runOnWorker(true, () -> mapper.apply(reader.get())));
-    }
-
-    /** Like {@link #readInBackground}, for single entries. Fails with UNAVAILABLE if the log has lost them meanwhile. */
-    public CompletableFuture<List<EncodedEntry>> readEntries(EntryRange range) {
-        return readInBackground(
-                        range,
-                        block -> block.getEntries().stream()
-                                .map(block::copyEntry)
-                                .toList())
+                .thenCompose(reader -> scheduler.runOnWorker(true, () -> {
+                    RecordBlock block = reader.get();
+                    return block.getEntries().stream().map(block::copyEntry).toList();
+                }))
                 .thenApply(entries -> {
                     if (groupSync.isClosed()
                             || LongStream.range(range.firstIndex(), range.endIndex())
@@ -266,6 +282,17 @@ public final class EntryLog {
     /** Calls back when all earlier changes are durable. A callback that is already waiting runs once. */
     public void sync(Runnable callback) {
         groupSync.request(callback);
+    }
+
+    /** Removes the synced entries from the storage's cache that are over one chunk before {@code index}. Indexes stay cached. */
+    public void evictOldEntries(long index) {
+        Long endIndex = chunks.lowerKey(findChunkStart(Math.min(index, getSyncedIndex())));
+        if (endIndex != null && endIndex > cachedStartIndex) {
+            for (Chunk chunk : chunks.subMap(cachedStartIndex, endIndex).values()) {
+                storage.evictCachedBytes(chunk.getPath(), chunk.getSealedEntryBytes());
+            }
+            cachedStartIndex = endIndex;
+        }
     }
 
     /** Removes the entries after {@code index}. Call {@link #sync} and wait for it before appending. */
@@ -624,6 +651,8 @@ public final class EntryLog {
         Runnable callback = groupSync.trackSync();
         // The sync completes a truncation.
         runWhenRangeIsDurable(() -> {
+            // The round's entries are in the active chunk, or in sealed ones whose syncs have begun.
+            groupSync.limitRound();
             if (activeChunk.isLoaded()) {
                 loadChunk(activeChunk.getFirstIndex()).sync(callback);
             } else {

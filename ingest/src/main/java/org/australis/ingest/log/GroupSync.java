@@ -2,6 +2,7 @@ package org.australis.ingest.log;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.australis.core.io.Scheduler;
@@ -11,10 +12,14 @@ final class GroupSync {
     private final Scheduler scheduler;
     private final Runnable roundStarter;
     private final LongConsumer roundFinisher;
+    private final SequencedSet<Long> outstandingSequences = new LinkedHashSet<>();
     private Set<Runnable> waitingCallbacks = new LinkedHashSet<>();
     private List<Runnable> roundCallbacks = List.of();
     private boolean roundScheduled;
-    private int outstandingCount;
+    private long nextSequence;
+    /** The current round waits for the syncs before this one. */
+    private long roundEndSequence;
+
     private long writtenIndex;
     private long roundIndex;
     private long syncedIndex;
@@ -40,10 +45,19 @@ final class GroupSync {
         syncedIndex = Math.min(syncedIndex, index);
     }
 
-    /** Returns the callback for one file sync. No round ends before it has run. */
+    /** Returns the callback for one file sync. Every round waits for it, except one that is already limited. */
     Runnable trackSync() {
-        outstandingCount++;
-        return this::finishSync;
+        long sequence = nextSequence++;
+        outstandingSequences.add(sequence);
+        return () -> finishSync(sequence);
+    }
+
+    /**
+     * Declares that the tracked syncs cover the current round. Otherwise it would not end while chunks are sealed faster
+     * than they are synced.
+     */
+    void limitRound() {
+        roundEndSequence = nextSequence;
     }
 
     /** Calls back when all earlier changes are durable. A callback that is already waiting runs once. */
@@ -73,21 +87,31 @@ final class GroupSync {
             roundCallbacks = List.copyOf(waitingCallbacks);
             waitingCallbacks = new LinkedHashSet<>();
             roundIndex = writtenIndex;
+            roundEndSequence = Long.MAX_VALUE;
             roundStarter.run();
         }
     }
 
-    private void finishSync() {
-        if (--outstandingCount == 0 && !closed && !roundCallbacks.isEmpty()) {
-            roundFinisher.accept(roundIndex);
-            if (outstandingCount > 0) {
-                return;
-            }
+    private void finishSync(long sequence) {
+        outstandingSequences.remove(sequence);
+        if (closed || roundCallbacks.isEmpty() || isRoundSyncing()) {
+            return;
+        }
+        long priorSequence = nextSequence;
+        roundFinisher.accept(roundIndex);
+        if (nextSequence > priorSequence) {
+            limitRound();
+        }
+        if (!isRoundSyncing()) {
             List<Runnable> callbacks = roundCallbacks;
             roundCallbacks = List.of();
             syncedIndex = roundIndex;
             scheduleRound();
             callbacks.forEach(Runnable::run);
         }
+    }
+
+    private boolean isRoundSyncing() {
+        return !outstandingSequences.isEmpty() && outstandingSequences.getFirst() < roundEndSequence;
     }
 }

@@ -18,17 +18,23 @@ import org.slf4j.LoggerFactory;
  * backup restores their order. See journal/backlog-transfer.md.
  *
  * <p>Invariants: each block is sent once, and one that may be lost fails the round. The blocks that the backup has not
- * synced fit a window, which bounds its memory. Workers read the blocks. One task sends one block, so
- * live work passes between any two.
+ * synced fit a window, which bounds its {@link BlockInbox}. Workers read the blocks, at normal
+ * priority because commits wait for them.
  */
-final class BacklogTransfer implements PeerSession.Handler {
+final class BacklogTransfer {
     private static final Logger LOG = LoggerFactory.getLogger(BacklogTransfer.class);
     private static final int MAX_STRIPE_COUNT = 8;
-    private static final int BLOCKS_PER_CREDIT = 16;
-    private static final int HEAP_TO_WINDOW_RATIO = 16;
+    private static final int MAX_WINDOW_CREDIT_COUNT = 2 * MAX_STRIPE_COUNT;
+    private static final int HEAP_TO_WINDOW_RATIO = 4;
+    private static final int MAX_UNSENT_BLOCK_COUNT = 2 * EntryBlock.BLOCKS_PER_CREDIT;
 
-    /** After a block that compression has not shortened, it is tried again after this many. */
-    private static final int UNCOMPRESSED_BLOCK_COUNT = 64;
+    /** A queue on the link delays this many heartbeats in succession. A pause of either process delays fewer. */
+    private static final int CONGESTED_HEARTBEAT_COUNT = 3;
+
+    /** After a block that compression has not shortened, it is tried on only one in this many. */
+    private static final int COMPRESSION_PROBE_PERIOD = 64;
+
+    private record ReadyBlock(PeerMessage.Block message, long endIndex, byte[] buffer) {}
 
     private final Replica replica;
     private final String backupName;
@@ -36,22 +42,29 @@ final class BacklogTransfer implements PeerSession.Handler {
     private final Runnable failureListener;
     private final long windowBytes;
     private final long startNanos;
-    /** The first is the round's own session, which this transfer does not close. */
-    private final List<PeerSession> stripes = new ArrayList<>();
+    private final PacedTask task;
+    /** Has the stripe index 0. This transfer does not close it. */
+    private final PeerSession roundSession;
+
+    /** Those with the stripe indexes from 1 on. */
+    private final List<Stripe> stripes = new ArrayList<>();
 
     private final Deque<EntryRange> unacknowledgedRanges = new ArrayDeque<>();
-    private final Deque<EntryBlock> readyBlocks = new ArrayDeque<>();
+    private final Deque<ReadyBlock> readyBlocks = new ArrayDeque<>();
+    private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
     private long nextIndex;
     private long endIndex;
+    private long acknowledgedIndex;
     private long unacknowledgedBytes;
     private long totalBytes;
     /** The blocks that are being read or are ready. */
     private int unsentBlockCount;
 
-    private int compressionCountdown;
+    private long probeBlockCount;
+    private boolean isCompressible = true;
+    private int delayedHeartbeatCount;
     private int activeStripeCount = 1;
     private int lastStripeIndex;
-    private boolean stepScheduled;
     private boolean closed;
 
     /** {@code failureListener} must close the transfer and start another round. */
@@ -69,38 +82,50 @@ final class BacklogTransfer implements PeerSession.Handler {
         windowBytes = Math.clamp(
                 capacities.heapBytes() / HEAP_TO_WINDOW_RATIO,
                 capacities.creditBytes(),
-                (long) MAX_STRIPE_COUNT * capacities.creditBytes());
-        stripes.add(session);
+                (long) MAX_WINDOW_CREDIT_COUNT * capacities.creditBytes());
+        roundSession = session;
+        task = new PacedTask(replica.endpoint, this::runStep);
         startNanos = replica.endpoint.monotonicNanos();
     }
 
-    /** Sends the entries {@code [firstIndex, newEndIndex)}. The backup must have acknowledged all earlier ones. */
+    /** Returns whether the range has been read to its end. Its blocks may still be unsent. */
+    boolean isRangeRead() {
+        return nextIndex == endIndex;
+    }
+
+    /** Sends the entries {@code [firstIndex, newEndIndex)}, which follow the previous range. See {@link #isRangeRead}. */
     void sendRange(long firstIndex, long newEndIndex) {
         nextIndex = firstIndex;
         endIndex = newEndIndex;
-        scheduleStep();
+        task.scheduleSteps();
     }
 
     void handleAcknowledge(long index) {
+        acknowledgedIndex = index;
         while (!unacknowledgedRanges.isEmpty()
                 && unacknowledgedRanges.getFirst().endIndex() <= index + 1) {
             unacknowledgedBytes -= unacknowledgedRanges.removeFirst().byteCount();
         }
-        scheduleStep();
+        task.scheduleSteps();
     }
 
     /**
-     * Adds a stripe, or halves their number if live frames to the backup are queued, since the flows then share a
+     * Adds a stripe, or halves their number if live frames to the backup stay queued, since the flows then share a
      * bottleneck. Call it once per heartbeat interval.
      */
     void adjustStripes(long liveQueueNanos) {
         if (liveQueueNanos > replica.endpoint.timeouts().heartbeatIntervalNanos() / 2) {
-            activeStripeCount = Math.max(1, activeStripeCount / 2);
-        } else if (activeStripeCount < MAX_STRIPE_COUNT && (nextIndex < endIndex || unsentBlockCount > 0)) {
-            if (activeStripeCount++ == stripes.size()) {
-                stripes.add(PeerSession.connectStripe(replica, backupName, stripes.size(), this));
+            if (++delayedHeartbeatCount >= CONGESTED_HEARTBEAT_COUNT) {
+                activeStripeCount = Math.max(1, activeStripeCount / 2);
             }
-            scheduleStep();
+            return;
+        }
+        delayedHeartbeatCount = 0;
+        if (activeStripeCount < MAX_STRIPE_COUNT && (!isRangeRead() || unsentBlockCount > 0)) {
+            if (activeStripeCount++ > stripes.size()) {
+                stripes.add(new Stripe(stripes.size() + 1));
+            }
+            task.scheduleSteps();
         }
     }
 
@@ -112,68 +137,55 @@ final class BacklogTransfer implements PeerSession.Handler {
                 backupName,
                 (replica.endpoint.monotonicNanos() - startNanos) / Timestamps.MILLISECOND);
         closed = true;
-        stripes.subList(1, stripes.size()).forEach(PeerSession::close);
+        stripes.forEach(stripe -> stripe.session.close());
     }
 
-    @Override
-    public void onOpen() {
-        scheduleStep();
+    /** Call it when the round's session has credit again. */
+    void onWritable() {
+        task.scheduleSteps();
     }
 
-    @Override
-    public void onWritable() {
-        scheduleStep();
-    }
-
-    @Override
-    public void onClose() {
-        failureListener.run();
-    }
-
-    @Override
-    public void onMessage(PeerMessage message) {
-        throw AustralisException.corrupt("unexpected " + message.getClass().getSimpleName() + " message on a stripe");
-    }
-
-    private void scheduleStep() {
-        if (!stepScheduled) {
-            stepScheduled = true;
-            replica.endpoint.scheduler().execute(() -> runOrFail(this::runStep));
-        }
-    }
-
-    private void runStep() {
-        stepScheduled = false;
-        boolean hasSent = trySendBlock();
-        if (tryReadBlock() || hasSent) {
-            scheduleStep();
+    private boolean runStep() {
+        try {
+            boolean hasSent = !closed && trySendBlock();
+            return (!closed && tryReadBlock()) || hasSent;
+        } catch (AustralisException | UncheckedIOException exception) {
+            failTransfer(exception);
+            return false;
         }
     }
 
     private boolean tryReadBlock() {
-        if (nextIndex == endIndex || unacknowledgedBytes >= windowBytes || unsentBlockCount >= BLOCKS_PER_CREDIT) {
+        if (isRangeRead() || unacknowledgedBytes >= windowBytes || unsentBlockCount >= MAX_UNSENT_BLOCK_COUNT) {
             return false;
         }
-        int blockBytes = replica.endpoint.capacities().creditBytes() / BLOCKS_PER_CREDIT;
+        byte[] buffer = freeBuffers.isEmpty()
+                ? new byte[EntryBlock.getBufferBytes(replica.endpoint.capacities())]
+                : freeBuffers.pop();
+        // With the entry that exceeds blockBytes, a block usually fits the reused buffers.
+        int blockBytes = buffer.length * 3 / 4;
         EntryRange range = replica.store.getLog().findRange(nextIndex, endIndex, blockBytes);
         nextIndex = range.endIndex();
         unacknowledgedRanges.add(range);
         unacknowledgedBytes += range.byteCount();
         totalBytes += range.byteCount();
         unsentBlockCount++;
-        boolean triesCompression = compressionCountdown-- <= 0;
+        boolean triesCompression = isCompressible || ++probeBlockCount % COMPRESSION_PROBE_PERIOD == 0;
         Futures.addCallbacks(
                 replica.store
                         .getLog()
-                        .readInBackground(
-                                range,
-                                records -> EntryBlock.encodeRecords(range.firstIndex(), records, triesCompression)),
+                        .createReader(range)
+                        .prepareRead(length -> length <= buffer.length ? buffer : new byte[length])
+                        .thenCompose(reader -> replica.endpoint
+                                .scheduler()
+                                .offload(() ->
+                                        EntryBlock.encodeRecords(range.firstIndex(), reader.get(), triesCompression))),
                 block -> {
                     if (triesCompression) {
-                        compressionCountdown = block.isCompressed() ? 0 : UNCOMPRESSED_BLOCK_COUNT;
+                        isCompressible = block.isCompressed();
                     }
-                    readyBlocks.add(block);
-                    scheduleStep();
+                    readyBlocks.add(new ReadyBlock(new PeerMessage.Block(round, block), range.endIndex(), buffer));
+                    task.scheduleSteps();
                 },
                 this::failTransfer);
         return true;
@@ -182,31 +194,72 @@ final class BacklogTransfer implements PeerSession.Handler {
     private boolean trySendBlock() {
         for (int count = 0; count < activeStripeCount && !readyBlocks.isEmpty(); count++) {
             lastStripeIndex = (lastStripeIndex + 1) % activeStripeCount;
-            PeerSession stripe = stripes.get(lastStripeIndex);
-            if (stripe.isWritable()) {
-                EntryBlock block = readyBlocks.removeFirst();
+            if (trySendBlockOn(lastStripeIndex, readyBlocks.getFirst())) {
+                freeBuffers.push(readyBlocks.removeFirst().buffer());
                 unsentBlockCount--;
-                stripe.send(new PeerMessage.Block(round, block));
                 return true;
             }
         }
         return false;
     }
 
-    private void runOrFail(Runnable action) {
-        try {
-            if (!closed) {
-                action.run();
-            }
-        } catch (AustralisException | UncheckedIOException exception) {
-            failTransfer(exception);
+    private boolean trySendBlockOn(int stripeIndex, ReadyBlock block) {
+        if (stripeIndex > 0) {
+            return stripes.get(stripeIndex - 1).trySendBlock(block);
         }
+        if (!roundSession.isWritable()) {
+            return false;
+        }
+        roundSession.send(block.message());
+        return true;
     }
 
     private void failTransfer(RuntimeException error) {
         if (!closed) {
             LOG.warn("Cannot read the backlog of {}: {}", replica.getEntry().id(), error.getMessage());
             failureListener.run();
+        }
+    }
+
+    /** An additional connection. Its loss fails the round only if it has carried a block that is not acknowledged. */
+    private final class Stripe implements PeerSession.Handler {
+        private final PeerSession session;
+        private long sentEndIndex;
+
+        Stripe(int stripeIndex) {
+            session = PeerSession.connectStripe(replica, backupName, stripeIndex, this);
+        }
+
+        boolean trySendBlock(ReadyBlock block) {
+            if (!session.isPeerReading() || !session.isWritable()) {
+                return false;
+            }
+            sentEndIndex = Math.max(sentEndIndex, block.endIndex());
+            session.send(block.message());
+            return true;
+        }
+
+        @Override
+        public void onOpen() {
+            task.scheduleSteps();
+        }
+
+        @Override
+        public void onWritable() {
+            task.scheduleSteps();
+        }
+
+        @Override
+        public void onClose() {
+            if (sentEndIndex > acknowledgedIndex + 1) {
+                failureListener.run();
+            }
+        }
+
+        @Override
+        public void onMessage(PeerMessage message) {
+            throw AustralisException.corrupt(
+                    "unexpected " + message.getClass().getSimpleName() + " message on a stripe");
         }
     }
 }

@@ -2,19 +2,22 @@ package org.australis.ingest.replication;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
-import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.transport.session.Session;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The role that follows a primary, for one round. */
 final class Backup {
+    private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
+
+    /** Every write of the node queues behind the blocks that its storage has not written, so they have at most this many credits. */
+    private static final int MAX_UNWRITTEN_CREDIT_COUNT = 2;
 
     private final Replica replica;
     private final PeerGroup peers;
@@ -22,9 +25,12 @@ final class Backup {
     private final Session session;
     private final PeerMessage.Lead lead;
     private final Runnable acknowledgeTask = this::sendAcknowledgement;
-    /** The blocks that have overtaken an earlier one, by first index. The window of their transfer bounds them. */
-    private final Map<Long, EntryBlock> earlyBlocks = new HashMap<>();
+    private final PacedTask appendTask;
 
+    /** Not null from the first block of a transfer to the next single entry after its last. */
+    private @Nullable BlockInbox inbox;
+
+    private long unwrittenBlockBytes;
     private boolean following;
     private boolean closed;
     private long acknowledgedIndex;
@@ -38,6 +44,7 @@ final class Backup {
         this.store = replica.store;
         this.session = session;
         this.lead = lead;
+        appendTask = new PacedTask(replica.endpoint, this::tryAppendBlock);
         replica.truncateAfter(commonIndex);
         if (commonIndex < lead.commitIndex() && !lead.newcomer()) {
             replica.setConfirmationNeeded(true);
@@ -75,6 +82,12 @@ final class Backup {
                     + " does not follow the last index " + log.getLastIndex());
         }
         requireCapacity();
+        if (inbox != null && inbox.isEmpty()) {
+            inbox = null;
+        } else if (inbox != null) {
+            // Its blocks have overtaken this entry.
+            appendTask.scheduleSteps();
+        }
         replica.append(append.entry(), null, originNanos);
         queueNanos = Math.max(
                 0, Timestamps.subtract(session.getFrameAgeNanos(), peers.getFrameAgeNanos(session.getPeerName())));
@@ -82,18 +95,23 @@ final class Backup {
     }
 
     void handleBlock(EntryBlock block) {
-        requireCapacity();
-        earlyBlocks.put(block.firstIndex(), block);
-        for (EntryBlock next = takeNextBlock(); next != null; next = takeNextBlock()) {
-            RecordBlock records = next.decodeRecords();
-            records.getEntries()
-                    .forEach(entry -> replica.append(records.copyEntry(entry), null, PartitionView.NO_ORIGIN));
-            replica.syncLog(acknowledgeTask);
+        if (closed) {
+            return;
         }
+        if (inbox == null) {
+            inbox = new BlockInbox(replica.endpoint.capacities());
+        }
+        inbox.addBlock(block);
+        appendTask.scheduleSteps();
     }
 
     void handleCommit(PeerMessage.Commit commit) {
         replica.owner.commit(commit.index());
+        if (!replica.isInHomeRegion(replica.endpoint.name()) && replica.isInHomeRegion(session.getPeerName())) {
+            // Readers prefer home members, and writing to reused pages of the cache is several times cheaper than to
+            // new ones.
+            store.getLog().evictOldEntries(commit.index());
+        }
         if (isEstablished()) {
             // The primary has seen no other process of this node in its term, so this process has counted.
             replica.markTrusted();
@@ -116,6 +134,7 @@ final class Backup {
 
     void close() {
         closed = true;
+        inbox = null;
     }
 
     /** The exception ends the round. The next one begins with a sync, so the primary sends nothing until the queue has drained. */
@@ -125,8 +144,38 @@ final class Backup {
         }
     }
 
-    private @Nullable EntryBlock takeNextBlock() {
-        return earlyBlocks.remove(store.getLog().getLastIndex() + 1);
+    private boolean tryAppendBlock() {
+        if (inbox == null
+                || unwrittenBlockBytes
+                        >= (long) MAX_UNWRITTEN_CREDIT_COUNT
+                                * replica.endpoint.capacities().creditBytes()) {
+            return false;
+        }
+        try {
+            RecordBlock block = inbox.takeBlock(store.getLog().getLastIndex() + 1);
+            if (block != null) {
+                appendBlock(block);
+            }
+            return block != null;
+        } catch (AustralisException | UncheckedIOException exception) {
+            LOG.warn("Cannot append the backlog of {}: {}", replica.getEntry().id(), exception.getMessage());
+            // The primary starts a new round, which resends what is missing.
+            close();
+            session.close();
+            return false;
+        }
+    }
+
+    private void appendBlock(RecordBlock block) {
+        requireCapacity();
+        replica.appendBlock(block);
+        replica.syncLog(acknowledgeTask);
+        int byteCount = block.getByteCount();
+        unwrittenBlockBytes += byteCount;
+        replica.endpoint.storage().awaitWrites(() -> {
+            unwrittenBlockBytes -= byteCount;
+            appendTask.scheduleSteps();
+        });
     }
 
     private void flushAndFollow() {

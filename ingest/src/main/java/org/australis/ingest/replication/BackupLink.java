@@ -21,6 +21,9 @@ final class BackupLink {
     /** Older live entries that still wait for credit are sent as backlog. */
     private static final int MAX_UNSENT_ORIGIN_COUNT = 1 << 12;
 
+    /** A CURRENT backup gets blocks once this many credits wait for the stream. */
+    private static final int MAX_UNSENT_CREDIT_COUNT = 2;
+
     private enum State {
         /** The backup has not yet reported a log that the stream can continue. */
         HANDSHAKE,
@@ -41,7 +44,7 @@ final class BackupLink {
     private final LinkedHashMap<Long, Long> unsentOriginsByIndex = new LinkedHashMap<>();
     private PeerMessage.Round round;
     private @Nullable Long incarnation;
-    /** Not null exactly while TRANSFERRING. */
+    /** Not null while TRANSFERRING, and while a CURRENT backup gets blocks because the stream has fallen behind. */
     private @Nullable BacklogTransfer transfer;
 
     private State state = State.HANDSHAKE;
@@ -85,7 +88,7 @@ final class BackupLink {
     void replicate(long index, EncodedEntry entry, long originNanos) {
         if (isAppending() && nextIndex == index && session.isWritable()) {
             session.send(new PeerMessage.Append(round, nextIndex++, originNanos, entry));
-        } else if (state == State.CURRENT && originNanos != PartitionView.NO_ORIGIN) {
+        } else if (state == State.CURRENT && transfer == null && originNanos != PartitionView.NO_ORIGIN) {
             unsentOriginsByIndex.put(index, originNanos);
             if (unsentOriginsByIndex.size() > MAX_UNSENT_ORIGIN_COUNT) {
                 unsentOriginsByIndex.pollFirstEntry();
@@ -102,9 +105,14 @@ final class BackupLink {
         }
     }
 
+    /** Call it once per heartbeat interval. */
     void adjustStripes() {
         if (transfer != null) {
             transfer.adjustStripes(peers.getLiveQueueNanos(name));
+        } else if (state == State.CURRENT && hasUnsentCredits(MAX_UNSENT_CREDIT_COUNT)) {
+            // One connection carries one credit per round trip, which saturated loops extend to several turns.
+            unsentOriginsByIndex.clear();
+            startTransferPass();
         }
     }
 
@@ -114,7 +122,7 @@ final class BackupLink {
     }
 
     private boolean isAppending() {
-        return state == State.CATCHING_UP || state == State.CURRENT;
+        return transfer == null && (state == State.CATCHING_UP || state == State.CURRENT);
     }
 
     private void closeTransfer() {
@@ -167,34 +175,64 @@ final class BackupLink {
         acknowledgedIndex = index;
         if (transfer != null) {
             transfer.handleAcknowledge(index);
+            if (transfer.isRangeRead()) {
+                // Only single entries have to wait until the backup has acknowledged every block.
+                tryStartTransferPass();
+            }
         }
         if (isStreaming() && state != State.CURRENT && index >= passEndIndex) {
             startCatchUpPass(index);
+        } else if (transfer != null && index >= passEndIndex) {
+            closeTransfer();
+            sendLoggedEntries();
         }
         progressListener.run();
     }
 
     /** Each pass covers the entries logged during the previous one. The backup is current once passes stop shrinking. */
     private void startCatchUpPass(long syncedIndex) {
-        passEndIndex = replica.store.getLog().getLastIndex();
-        long entryCount = passEndIndex - syncedIndex;
-        boolean isShrinking = entryCount > 0 && entryCount < passEntryCount;
-        passEntryCount = entryCount;
-        if (state == State.TRANSFERRING
-                && isShrinking
-                && replica.store
-                        .getLog()
-                        .hasBytesFrom(nextIndex, replica.endpoint.capacities().creditBytes())) {
-            if (transfer == null) {
-                transfer = new BacklogTransfer(replica, name, round, session, this::startRound);
-            }
-            nextIndex = passEndIndex + 1;
-            transfer.sendRange(syncedIndex + 1, nextIndex);
-        } else {
-            closeTransfer();
-            state = isShrinking ? State.CATCHING_UP : State.CURRENT;
-            sendLoggedEntries();
+        if (state == State.TRANSFERRING && tryStartTransferPass()) {
+            return;
         }
+        closeTransfer();
+        state = isPassShrinking(syncedIndex) ? State.CATCHING_UP : State.CURRENT;
+        recordPass(syncedIndex);
+        sendLoggedEntries();
+    }
+
+    private boolean tryStartTransferPass() {
+        boolean isNeeded = (state == State.CURRENT || isPassShrinking(nextIndex - 1)) && hasUnsentCredits(1);
+        if (isNeeded) {
+            startTransferPass();
+        }
+        return isNeeded;
+    }
+
+    private void startTransferPass() {
+        if (transfer == null) {
+            transfer = new BacklogTransfer(replica, name, round, session, this::startRound);
+        }
+        recordPass(nextIndex - 1);
+        transfer.sendRange(nextIndex, passEndIndex + 1);
+        nextIndex = passEndIndex + 1;
+    }
+
+    private boolean hasUnsentCredits(int creditCount) {
+        return replica.store
+                .getLog()
+                .hasBytesFrom(
+                        nextIndex, creditCount * replica.endpoint.capacities().creditBytes());
+    }
+
+    /** Returns whether the log has entries after {@code priorIndex}, but fewer than the last pass. */
+    private boolean isPassShrinking(long priorIndex) {
+        long entryCount = replica.store.getLog().getLastIndex() - priorIndex;
+        return entryCount > 0 && entryCount < passEntryCount;
+    }
+
+    private void recordPass(long priorIndex) {
+        passEndIndex = replica.store.getLog().getLastIndex();
+        passEntryCount = passEndIndex - priorIndex;
     }
 
     private void sendLoggedEntries() {

@@ -42,6 +42,12 @@ public final class PeerAcceptor implements SessionHandler {
         this.directory = directory;
     }
 
+    /** {@link PeerMessage#read} copies every byte that it keeps, except for a block, which {@link BlockInbox} copies. */
+    @Override
+    public boolean borrowsMessages() {
+        return true;
+    }
+
     @Override
     public void onMessage(Session session, WireReader reader) {
         PeerMessage message = PeerMessage.read(reader);

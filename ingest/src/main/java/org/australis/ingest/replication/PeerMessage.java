@@ -197,7 +197,7 @@ sealed interface PeerMessage {
         }
     }
 
-    /** Entries of a backlog. Blocks may arrive in any order, and no {@link Append} follows before all are acknowledged. */
+    /** Entries of a backlog. Blocks may overtake any message, and no {@link Append} follows before all are acknowledged. */
     record Block(Round round, EntryBlock entries) implements PeerMessage {
         @Override
         public void write(WireWriter writer) {

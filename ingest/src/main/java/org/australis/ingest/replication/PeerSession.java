@@ -54,6 +54,12 @@ final class PeerSession implements SessionHandler {
         return session.isWritable();
     }
 
+    /** Returns whether the peer's process reads this connection. Its kernel, or a proxy, opens one without it. */
+    boolean isPeerReading() {
+        return session.getRoundTripNanos() > 0
+                && session.getFrameAgeNanos() < replica.endpoint.timeouts().failureTimeoutNanos();
+    }
+
     void send(PeerMessage message) {
         session.send(message::write);
     }

@@ -34,6 +34,7 @@ public final class Primary {
     /** Nothing commits before this entry, which is appended once every backup has promised the term. */
     private long confirmationIndex = Long.MAX_VALUE;
 
+    private long liveByteCount;
     private boolean closed;
 
     /** Starts a term whose promise is durable. The log must hold every committed entry. */
@@ -75,6 +76,7 @@ public final class Primary {
             throw new IllegalStateException("term " + term + " has ended");
         }
         replica.append(entry, decodedRows, originNanos);
+        liveByteCount += originNanos == PartitionView.NO_ORIGIN ? 0 : entry.bytes().length;
         for (BackupLink backup : backups) {
             backup.replicate(replica.store.getLog().getLastIndex(), entry, originNanos);
         }
@@ -101,6 +103,11 @@ public final class Primary {
     /** Returns the longest queuing delay of a backup's stream. A slow disk or a busy node does not add to it. */
     public long getQueueNanos() {
         return backups.stream().mapToLong(BackupLink::getQueueNanos).max().orElse(0);
+    }
+
+    /** Returns the total size of the live segments of this term. */
+    public long getLiveByteCount() {
+        return liveByteCount;
     }
 
     /** Returns whether an entry of this term is committed. */

@@ -19,6 +19,7 @@ import org.australis.core.storage.SnapshotFile;
 import org.australis.core.wire.Json;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.protocol.source.LogOutline;
@@ -401,6 +402,12 @@ final class Replica {
     void append(EncodedEntry entry, @Nullable Batch decodedRows, long originNanos) {
         store.append(entry, decodedRows, originNanos);
         syncMonitor.recordWrite(entry.bytes().length);
+    }
+
+    /** Like {@link #append}, for backlog. */
+    void appendBlock(RecordBlock block) {
+        store.appendBlock(block);
+        syncMonitor.recordWrite(block.getByteCount());
     }
 
     /** Calls back when the log is durable. A callback that is already waiting runs once. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
@@ -22,11 +23,13 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ScratchPool;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamRuns;
@@ -41,6 +44,8 @@ public final class MemberView implements PartitionView {
     private static final int STEP_BYTES_PER_ROW = 128;
     private static final int READ_BLOCK_BYTES = 256 << 10;
     private static final int READ_GROUP_BYTES = 8 << 20;
+    /** A block ends with the first entry that reaches {@link #READ_BLOCK_BYTES}. */
+    private static final ScratchPool<byte[]> READ_BUFFERS = new ScratchPool<>(() -> new byte[2 * READ_BLOCK_BYTES]);
 
     private record Step(long from, long limit, int maxRowCount) {}
 
@@ -157,7 +162,7 @@ public final class MemberView implements PartitionView {
 
     @Override
     public CompletableFuture<Supplier<List<StreamRows>>> readStreamsAsynchronously(
-            StreamSpan span, boolean isCommitted, IntPredicate isColumnNeeded) {
+            StreamSpan span, boolean isCommitted, IntPredicate isColumnNeeded, SegmentConsumer consumer) {
         requireRetained(span.from(), span.to());
         SpanCollector collector = new SpanCollector(span, store.getColumns(), stepMemory.createCollector());
         if (!isCommitted) {
@@ -173,26 +178,33 @@ public final class MemberView implements PartitionView {
             groups.getLast().add(store.getLog().createReader(range));
             groupBytes += range.byteCount();
         }
-        return readGroups(groups.iterator(), collector, isColumnNeeded);
+        return readGroups(groups.iterator(), collector, block -> collector.addBlock(block, isColumnNeeded, consumer));
     }
 
     /** The entries that overlap a span can be far larger than its rows, so each group of them is sliced before the next is prepared. */
     private CompletableFuture<Supplier<List<StreamRows>>> readGroups(
-            Iterator<List<EntryLog.RangeReader>> groups, SpanCollector collector, IntPredicate isColumnNeeded) {
+            Iterator<List<EntryLog.RangeReader>> groups, SpanCollector collector, Consumer<RecordBlock> blockConsumer) {
         return Futures.collectAll(groups.next().stream()
-                        .map(EntryLog.RangeReader::prepareRead)
+                        .map(reader -> reader.prepareRead(MemberView::borrowReadBuffer))
                         .toList())
                 .thenCompose(blocks -> {
                     Supplier<List<StreamRows>> slicer = () -> {
-                        blocks.forEach(block -> collector.addBlock(block.get(), isColumnNeeded));
+                        blocks.forEach(block -> blockConsumer.accept(block.get()));
                         return collector.getRows();
                     };
                     return groups.hasNext()
                             ? scheduler
                                     .offloadInBackground(slicer)
-                                    .thenCompose(_ -> readGroups(groups, collector, isColumnNeeded))
+                                    .thenCompose(_ -> readGroups(groups, collector, blockConsumer))
                             : CompletableFuture.completedFuture(slicer);
                 });
+    }
+
+    /** Returns an array of at least {@code length} bytes, which the calling thread's next call may return again. */
+    private static byte[] borrowReadBuffer(int length) {
+        byte[] buffer = READ_BUFFERS.acquireBuffer();
+        READ_BUFFERS.releaseBuffer(buffer);
+        return length <= buffer.length ? buffer : new byte[length];
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.log.UnrepairedFiles;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
@@ -37,7 +38,6 @@ public final class PartitionStore {
     /** A truncation of more entries than this discards their rows instead of copying them to the offers. */
     private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
 
-    private final TableDefinition table;
     private final CheckpointFiles checkpoints;
     private final EntryLog log;
     private final RowLog rows;
@@ -46,6 +46,7 @@ public final class PartitionStore {
     private final OfferLog offers;
     private final MemberView view;
     private final UnrepairedFiles unrepairedFiles;
+    private TableDefinition table;
     private PartitionState committed;
     private PartitionState logged;
     private @Nullable StreamColumns columns;
@@ -129,6 +130,14 @@ public final class PartitionStore {
         return view;
     }
 
+    /** Adopts the columns that ALTER TABLE has added. */
+    public void applyTable(TableDefinition definition) {
+        if (definition.schema().size() > table.schema().size()) {
+            table = definition;
+            columns = null;
+        }
+    }
+
     /** Returns the columns for the logged streams. */
     public StreamColumns getColumns() {
         if (columns == null) {
@@ -150,11 +159,23 @@ public final class PartitionStore {
         // Backlog must not evict live rows from the cache.
         Batch liveRows = originNanos == PartitionView.NO_ORIGIN ? null : decodedRows;
         rows.append(encoded, liveRows != null ? liveRows : bufferedOffers.findRows(encoded));
-        logged.apply(encoded.entry());
-        if (encoded.entry() instanceof LogEntry.StreamCreation) {
+        applyLoggedEntry(encoded.entry(), originNanos);
+    }
+
+    /** Appends the entries of another member's log as backlog. If it throws, it has appended a prefix of them. */
+    public void appendBlock(RecordBlock block) {
+        for (RecordBlock.Entry entry : block.getEntries()) {
+            log.appendRecord(block, entry);
+            applyLoggedEntry(entry.entry(), PartitionView.NO_ORIGIN);
+        }
+    }
+
+    private void applyLoggedEntry(LogEntry entry, long originNanos) {
+        logged.apply(entry);
+        if (entry instanceof LogEntry.StreamCreation) {
             columns = null;
             view.addLoggedStreams();
-        } else if (encoded.entry() instanceof LogEntry.Segment segment) {
+        } else if (entry instanceof LogEntry.Segment segment) {
             if (mayContradictOffers(segment)) {
                 discardOffers();
             }

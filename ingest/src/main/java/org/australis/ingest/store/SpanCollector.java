@@ -26,8 +26,8 @@ final class SpanCollector {
         this.memory = memory;
     }
 
-    /** Adds the segments of a block. Only the values of the columns that pass {@code isNeeded} are defined. */
-    void addBlock(RecordBlock block, IntPredicate isNeeded) {
+    /** Adds the segments of a block that {@code consumer} does not take. Only the values of the columns that pass {@code isNeeded} are defined. */
+    void addBlock(RecordBlock block, IntPredicate isNeeded, PartitionView.SegmentConsumer consumer) {
         TableDefinition table = columns.getTable();
         BitSet decodedColumns = new BitSet();
         IntStream.range(0, table.schema().size()).filter(isNeeded).forEach(decodedColumns::set);
@@ -36,7 +36,11 @@ final class SpanCollector {
             if (entry.entry() instanceof LogEntry.Segment segment
                     && segment.mayHaveRowsIn(span.from(), span.to())
                     && segment.streams().intersects(span.streams())) {
-                int filteredColumn = span.containsStreams(segment.streams()) ? -1 : table.streamColumn();
+                boolean hasAllStreams = span.containsStreams(segment.streams());
+                if (hasAllStreams && consumer.tryConsumeSegment(segment, block.readRows(entry))) {
+                    continue;
+                }
+                int filteredColumn = hasAllStreams ? -1 : table.streamColumn();
                 addSegment(
                         segment,
                         BatchRanges.readColumns(
@@ -54,7 +58,8 @@ final class SpanCollector {
         Batch selectedRows = columns.selectRows(segment, slice, span);
         if (!selectedRows.isEmpty()) {
             memory.addRows(selectedRows);
-            rows.add(new PartitionView.StreamRows(segment.streams(), selectedRows));
+            rows.add(new PartitionView.StreamRows(
+                    segment.streams(), selectedRows.conformTo(columns.getTable().schema())));
         }
     }
 

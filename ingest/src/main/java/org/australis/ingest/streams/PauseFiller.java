@@ -1,5 +1,6 @@
 package org.australis.ingest.streams;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,6 +19,7 @@ import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -48,7 +50,6 @@ public final class PauseFiller {
     private final PartitionCaller caller;
     private final Scheduler scheduler;
     private final Map<PartitionId, StreamMethods.Boundaries> remoteBoundaries = new HashMap<>();
-    private final Set<PartitionId> pendingPartitions = new HashSet<>();
 
     /** The partitions whose last call has failed. Their last answers still limit a query, but do not count for the table's median. */
     private final Set<PartitionId> unreachablePartitions = new HashSet<>();
@@ -134,6 +135,12 @@ public final class PauseFiller {
     }
 
     public void poll(Primary primary) {
+        fillPausedStreams(primary);
+        requestRemoteBoundaries();
+    }
+
+    private void fillPausedStreams(Primary primary) {
+        neededPartitions.clear();
         PartitionState logged = member.getStore().getLogged();
         BitSet pausedStreams = findFilledStreams(logged);
         if (pausedStreams.isEmpty()) {
@@ -141,11 +148,9 @@ public final class PauseFiller {
             return;
         }
 
-        neededPartitions.clear();
         groupByFillTime(logged, pausedStreams)
                 .forEach((time, streams) -> fillStreams(primary, logged, streams, time, true));
         remoteBoundaries.keySet().retainAll(neededPartitions);
-        requestRemoteBoundaries();
     }
 
     private Map<Long, BitSet> groupByFillTime(PartitionState logged, BitSet pausedStreams) {
@@ -242,21 +247,28 @@ public final class PauseFiller {
                 .anyMatch(index -> views.get(index).isSourceResponsive());
     }
 
+    /** Does not wait for earlier answers: the fill would then advance once per round trip, which a tight deadline does not allow. */
     private void requestRemoteBoundaries() {
-        for (PartitionId id : neededPartitions) {
-            if (pendingPartitions.add(id)) {
-                Futures.addCallbacks(
-                        caller.call(id, StreamMethods.GET_BOUNDARIES, id, REMOTE_TIMEOUT_NANOS),
-                        boundaries -> {
-                            pendingPartitions.remove(id);
-                            unreachablePartitions.remove(id);
-                            remoteBoundaries.put(id, boundaries);
-                        },
-                        error -> {
-                            pendingPartitions.remove(id);
-                            unreachablePartitions.add(id);
-                            LOG.debug("Cannot read the frontier of {}: {}", id, error.getMessage());
-                        });
+        for (PartitionId id : List.copyOf(neededPartitions)) {
+            Futures.addCallbacks(
+                    caller.call(id, StreamMethods.GET_BOUNDARIES, id, REMOTE_TIMEOUT_NANOS),
+                    boundaries -> applyBoundaries(id, boundaries),
+                    error -> {
+                        unreachablePartitions.add(id);
+                        LOG.debug("Cannot read the frontier of {}: {}", id, error.getMessage());
+                    });
+        }
+    }
+
+    private void applyBoundaries(PartitionId id, StreamMethods.Boundaries boundaries) {
+        unreachablePartitions.remove(id);
+        remoteBoundaries.put(id, boundaries);
+        Primary primary = member.getPrimary();
+        if (primary != null) {
+            try {
+                fillPausedStreams(primary);
+            } catch (UncheckedIOException | AustralisException exception) {
+                LOG.debug("Cannot fill the paused streams until the next poll: {}", exception.getMessage());
             }
         }
     }

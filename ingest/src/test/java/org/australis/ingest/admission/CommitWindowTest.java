@@ -21,15 +21,26 @@ class CommitWindowTest {
             long byteCount = window.getAvailableBytes(true);
             transferNanos = byteCount * SECOND / bytesPerSecond;
             window.recordAdmission(byteCount);
-            window.recordCommit(byteCount, Math.max(0, transferNanos - ROUND_TRIP_NANOS), true);
+            window.recordCommit(byteCount, 0, Math.max(0, transferNanos - ROUND_TRIP_NANOS), true);
         }
         assertThat(transferNanos).isBetween(ROUND_TRIP_NANOS, ROUND_TRIP_NANOS + 2 * CommitWindow.TARGET_QUEUE_NANOS);
     }
 
     @Test
+    void liveBytesAddToTheGrowthOnlyWithoutAQueue() {
+        window.recordAdmission(CommitWindow.MIN_BYTES);
+        window.recordCommit(CommitWindow.MIN_BYTES, 1 << 20, CommitWindow.TARGET_QUEUE_NANOS, true);
+        assertThat(window.getAvailableBytes(true)).isEqualTo(CommitWindow.MIN_BYTES);
+
+        window.recordAdmission(CommitWindow.MIN_BYTES);
+        window.recordCommit(CommitWindow.MIN_BYTES, 1 << 20, 0, true);
+        assertThat(window.getAvailableBytes(true)).isEqualTo(CommitWindow.MIN_BYTES * 5 / 4 + (1 << 18));
+    }
+
+    @Test
     void unusedWindowDoesNotGrow() {
         window.recordAdmission(CommitWindow.MIN_BYTES);
-        window.recordCommit(CommitWindow.MIN_BYTES, 0, false);
+        window.recordCommit(CommitWindow.MIN_BYTES, 0, 0, false);
         assertThat(window.getAvailableBytes(true)).isEqualTo(CommitWindow.MIN_BYTES);
     }
 

@@ -9,7 +9,9 @@ import java.util.BitSet;
 import java.util.List;
 import org.australis.core.io.Environment;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.wire.WireReader;
 import org.australis.protocol.source.LogOutline;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
@@ -45,6 +47,27 @@ class ChunkVersionTest {
         assertThat(log.findChunkStart(ENTRY_COUNT + 1)).isEqualTo(ENTRY_COUNT + 1);
         for (int index = 1; index <= ENTRY_COUNT + 1; index++) {
             assertThat(log.readEntry(index).bytes())
+                    .isEqualTo(createEntry(index).bytes());
+        }
+    }
+
+    @Test
+    void copiedRecordsOfEitherVersionGetTheirEntryHeaders() {
+        EntryLog log = openLog();
+        log.append(createEntry(ENTRY_COUNT + 1));
+        Chunk copy = Chunk.create(environment.storage(), "copy", 1, BEGINNING, new LogOutline(List.of(), 0));
+        for (int index = 1; index <= ENTRY_COUNT + 1; index++) {
+            RecordBlock block = world.await(
+                            log.createReader(log.findRange(index, index + 1, 1)).prepareRead(), SECOND)
+                    .get();
+            copy.appendRecord(block, block.getEntries().getFirst());
+        }
+
+        RecordFile file = RecordFile.open(environment.storage(), "copy", FileFormats.INGEST_LOG);
+        for (int index = 1; index <= ENTRY_COUNT + 1; index++) {
+            byte[] payload = file.read(copy.findRange(index, index + 1, 1).position());
+            assertThat(EntryHeader.read(new WireReader(payload)).index()).isEqualTo(index);
+            assertThat(EntryHeader.removeHeader(payload))
                     .isEqualTo(createEntry(index).bytes());
         }
     }

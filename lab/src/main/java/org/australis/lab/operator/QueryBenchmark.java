@@ -32,7 +32,8 @@ import org.australis.sql.statement.StatementParser;
  * ordinary traffic with two storms, and then 10 s with the hot key. The first pass includes the warm-up.
  *
  * <p>The optional arguments are a regular expression that selects queries by name, the number of passes, and the
- * milliseconds of traffic in a step, which are a multiple of 50 and divide 10,000.
+ * milliseconds of traffic in a step, which are a multiple of 50 and divide 10,000. A fourth makes the run a replay. It is the
+ * milliseconds in a step of a stage that reads the results of jobs, which are a multiple of the third and divide 10,000.
  */
 public final class QueryBenchmark {
     private static final int HOT_KEY_START_TICK = 60 * SkyWatchTraffic.TICKS_PER_SECOND;
@@ -50,7 +51,7 @@ public final class QueryBenchmark {
     /** {@code selection} has the detections that any of {@code runs} needs. */
     private record FamilyRun(String name, Selection selection, List<QueryRun> runs) {}
 
-    private QueryBenchmark(Map<SkyWatchQuery, QueryPlan> plans, int stepTickCount) {
+    private QueryBenchmark(Map<SkyWatchQuery, QueryPlan> plans, int stepTickCount, long sliceDuration) {
         this.stepTickCount = stepTickCount;
         PipelineOptions options = new PipelineOptions(
                 Timestamps.BEGINNING,
@@ -61,7 +62,7 @@ public final class QueryBenchmark {
             List<Selection> selections = new ArrayList<>();
             plans.forEach((query, plan) -> {
                 if (query.family() == family) {
-                    runs.add(new QueryRun(query, plan, options));
+                    runs.add(new QueryRun(query, plan, options, sliceDuration));
                     plan.scans().stream()
                             .filter(scan -> scan.table().equals(SkyWatchWorkload.DETECTIONS_TABLE))
                             .forEach(scan -> selections.add(ScanSelections.deriveSelection(scan)));
@@ -78,12 +79,14 @@ public final class QueryBenchmark {
         Pattern namePattern = Pattern.compile(arguments.length > 0 ? arguments[0] : "");
         int passCount = arguments.length > 1 ? Integer.parseInt(arguments[1]) : 3;
         long stepDuration = (arguments.length > 2 ? Long.parseLong(arguments[2]) : 100) * Timestamps.MILLISECOND;
+        long sliceDuration = (arguments.length > 3 ? Long.parseLong(arguments[3]) : 0) * Timestamps.MILLISECOND;
         Map<SkyWatchQuery, QueryPlan> plans = new LinkedHashMap<>();
         for (SkyWatchQuery query : SkyWatchWorkload.listQueries(SkyWatchWorkload.FULL_REGION_COUNT, namePattern)) {
             plans.put(query, planQuery(query));
         }
         for (int pass = 1; pass <= passCount; pass++) {
-            QueryBenchmark benchmark = new QueryBenchmark(plans, (int) (stepDuration / SkyWatchTraffic.TICK_DURATION));
+            QueryBenchmark benchmark =
+                    new QueryBenchmark(plans, (int) (stepDuration / SkyWatchTraffic.TICK_DURATION), sliceDuration);
             benchmark.runPhase("Pass " + pass, 0, HOT_KEY_START_TICK);
             benchmark.runPhase("Pass " + pass + ", hot key", HOT_KEY_START_TICK, END_TICK);
         }
@@ -124,11 +127,12 @@ public final class QueryBenchmark {
         double seconds = (double) (endTick - firstTick) / SkyWatchTraffic.TICKS_PER_SECOND;
         System.out.printf(
                 Locale.ROOT,
-                "%-18s %10s %10s %15s %10s %14s%n",
+                "%-18s %10s %10s %10s %10s %10s %14s%n",
                 title,
                 "scan ms/s",
                 "stage ms/s",
-                "allocated MB/s",
+                "scan MB/s",
+                "stage MB/s",
                 "state MiB",
                 "result rows/s");
         usages.forEach((name, usage) -> printTotals(name, List.of(usage), seconds));
@@ -158,11 +162,12 @@ public final class QueryBenchmark {
                 getCount -> (double) usages.stream().mapToLong(getCount).sum();
         System.out.printf(
                 Locale.ROOT,
-                "%-18s %10.1f %10.1f %15.1f %10.1f %14.0f%n",
+                "%-18s %10.1f %10.1f %10.1f %10.1f %10.1f %14.0f%n",
                 name,
                 computeTotal.applyAsDouble(usage -> usage.scanNanos) / seconds / Timestamps.MILLISECOND,
                 computeTotal.applyAsDouble(usage -> usage.stageNanos) / seconds / Timestamps.MILLISECOND,
-                computeTotal.applyAsDouble(usage -> usage.allocatedBytes) / seconds / 1e6,
+                computeTotal.applyAsDouble(usage -> usage.scanAllocatedBytes) / seconds / 1e6,
+                computeTotal.applyAsDouble(usage -> usage.stageAllocatedBytes) / seconds / 1e6,
                 computeTotal.applyAsDouble(usage -> usage.maxStateBytes) / (1 << 20),
                 computeTotal.applyAsDouble(usage -> usage.resultRowCount) / seconds);
     }

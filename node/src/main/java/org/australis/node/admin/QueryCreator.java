@@ -39,6 +39,9 @@ final class QueryCreator {
     String createQuery(Statement.CreateQuery statement, InputTimes inputTimes) {
         String name = statement.name();
         QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, name);
+        if (existing != null && !existing.dropped() && statement.onExisting() == Statement.OnExisting.SKIP) {
+            return "query " + name + " already exists";
+        }
         if (existing != null) {
             throw statement
                     .position()
@@ -61,6 +64,7 @@ final class QueryCreator {
         statement.position().locateErrors(() -> {
             draft.putEntry(QueryEntry.KIND, name, query);
             draft.markPlanCurrent(query);
+            putPlacementOptions(draft, statement);
             List<KeyTolerance> tolerances =
                     statement.options().resolveKeyTolerances(query.plan().schema());
             if (!tolerances.isEmpty()) {
@@ -95,7 +99,8 @@ final class QueryCreator {
 
     private QueryEntry planQuery(Statement.CreateQuery statement, StartOption startOption, InputTimes inputTimes) {
         QueryOptions options = statement.options();
-        QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
+        QueryPlan plan = ReferenceBinding.bindCurrentRows(
+                QueryPlanner.plan(statement.select(), draft, options.plannerOptions()), draft.getSnapshot());
         List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);
@@ -131,14 +136,22 @@ final class QueryCreator {
         }
         return placer.placeQuery(
                 plan,
-                new PlacementOptions(
-                        options.maxDelayNanos(),
-                        options.replicaCount(),
-                        options.regions(),
-                        options.plannerOptions().placement()),
+                toPlacementOptions(options),
                 plan.scans().stream()
                         .map(scan -> ScanStreams.resolve(scan, draft.getSnapshot()))
                         .toList());
+    }
+
+    static void putPlacementOptions(CatalogDraft draft, Statement.CreateQuery statement) {
+        draft.putCompanionEntry(PlacementOptions.KIND, statement.name(), toPlacementOptions(statement.options()));
+    }
+
+    static PlacementOptions toPlacementOptions(QueryOptions options) {
+        return new PlacementOptions(
+                options.maxDelayNanos(),
+                options.replicaCount(),
+                options.regions(),
+                options.plannerOptions().placement());
     }
 
     private void requireLoadedReferenceTables(QueryPlan plan) {

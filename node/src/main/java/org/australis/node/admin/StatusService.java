@@ -207,7 +207,7 @@ public final class StatusService {
             return new ClusterStatus(
                     catalog.isAvailable() && topology.isMeasured(),
                     catalog.isAvailable(),
-                    catalog.describeRestoreHold(),
+                    catalog.describeTokenHold(),
                     nodeStatuses,
                     listLinks(topology),
                     streamStatuses,

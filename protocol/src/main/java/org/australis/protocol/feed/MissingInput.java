@@ -10,9 +10,17 @@ import java.util.List;
  * @param sites the affected sites, or stream names for streams without a site
  * @param fragment the name of the missing fragment, or empty
  * @param since the event time from which the input is missing
+ * @param includesUnknownSites whether the entry also stands for added sites of the table, in any region, that the replica cannot know
  */
 @JsonIgnoreProperties("returned") // The alert state files of earlier releases have this field.
-public record MissingInput(Cause cause, String table, String region, List<String> sites, String fragment, long since) {
+public record MissingInput(
+        Cause cause,
+        String table,
+        String region,
+        List<String> sites,
+        String fragment,
+        long since,
+        boolean includesUnknownSites) {
     /** The ordinals are part of the wire format. */
     public enum Cause {
         /** The input has not arrived, so rows may be absent or wrong. */
@@ -30,6 +38,10 @@ public record MissingInput(Cause cause, String table, String region, List<String
         SILENT
     }
 
+    public MissingInput(Cause cause, String table, String region, List<String> sites, String fragment, long since) {
+        this(cause, table, region, sites, fragment, since, false);
+    }
+
     /** Describes a fragment. Its name counts stages and partitions from 1, as EXPLAIN does. */
     public static MissingInput ofFragment(Cause cause, String queryName, int stage, int partition, long since) {
         return new MissingInput(
@@ -42,10 +54,10 @@ public record MissingInput(Cause cause, String table, String region, List<String
     }
 
     public MissingInput withSince(long time) {
-        return new MissingInput(cause, table, region, sites, fragment, time);
+        return new MissingInput(cause, table, region, sites, fragment, time, includesUnknownSites);
     }
 
     public MissingInput withCause(Cause newCause) {
-        return new MissingInput(newCause, table, region, sites, fragment, since);
+        return new MissingInput(newCause, table, region, sites, fragment, since, includesUnknownSites);
     }
 }

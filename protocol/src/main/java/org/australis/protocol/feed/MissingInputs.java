@@ -59,12 +59,13 @@ public final class MissingInputs {
     private static Set<MissingInput> collectAbsentInput(List<MissingInput> entries) {
         return entries.stream()
                 .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
-                .map(entry -> entry.withSince(0))
+                .map(entry -> new MissingInput(
+                        entry.cause(), entry.table(), entry.region(), entry.sites(), entry.fragment(), 0))
                 .collect(Collectors.toSet());
     }
 
     private static MissingInput combine(MissingInput first, MissingInput second) {
-        if (first.sites().equals(second.sites())) {
+        if (first.sites().equals(second.sites()) && first.includesUnknownSites() == second.includesUnknownSites()) {
             return first.since() <= second.since() ? first : second;
         }
         TreeSet<String> sites = new TreeSet<>(SITE_ORDER);
@@ -76,6 +77,7 @@ public final class MissingInputs {
                 first.region(),
                 List.copyOf(sites),
                 first.fragment(),
-                Math.min(first.since(), second.since()));
+                Math.min(first.since(), second.since()),
+                first.includesUnknownSites() || second.includesUnknownSites());
     }
 }

@@ -144,7 +144,9 @@ public final class HttpExchange {
         HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                // By default, nginx holds a response until a buffer is full.
+                .set("X-Accel-Buffering", "no");
         HttpUtil.setTransferEncodingChunked(response, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
         HttpUtil.setKeepAlive(response, isKeepAlive());
         responseStarted = true;

@@ -32,6 +32,7 @@ public final class ClusterSampler {
     private final Map<String, Integer> lastInactiveTicks = new HashMap<>();
     private final Map<String, Integer> lastSlowTicks = new HashMap<>();
     private final Set<SimulatedDisk> corruptedDisks = new HashSet<>();
+    private final Set<SimulatedDisk> recoveredDisks = new HashSet<>();
     private final Set<String> erasedProcesses = new HashSet<>();
     private final Set<List<String>> newAssignments = new HashSet<>();
     private Set<List<String>> assignments = Set.of();
@@ -110,7 +111,12 @@ public final class ClusterSampler {
             return false;
         }
         Environment previous = environments.put(process.getName(), process.getEnvironment());
-        return !process.isPaused() && (previous == null || previous.equals(process.getEnvironment()));
+        boolean hasRestarted = previous != null && !previous.equals(process.getEnvironment());
+        // A running node has its state in memory, so damage can take effect as late as its next start.
+        if (hasRestarted && process.getDisk().isCorrupted() && recoveredDisks.add(process.getDisk())) {
+            erasedProcesses.add(process.getName());
+        }
+        return !process.isPaused() && !hasRestarted;
     }
 
     /** Returns whether a node has been given a new role since the last sample. */

@@ -29,14 +29,18 @@ import org.australis.simulation.workload.Topology;
 final class Stall implements Invariant {
     private static final long RECOVERY_NANOS = ClusterSampler.RECOVERY_TICKS * InputData.TICK_NANOS;
 
-    /** Whether any input can reach the subscriber, and the sources and fragments that cannot. */
-    private record Supply(boolean any, Set<String> missing) {
-        static final Supply NO_INPUTS = new Supply(false, Set.of());
+    /** The sources whose input can reach the subscriber, and the sources and fragments from which no new input can. */
+    private record Supply(Set<String> arriving, Set<String> missing) {
+        static final Supply NO_INPUTS = new Supply(Set.of(), Set.of());
 
         Supply combine(Supply other) {
-            Set<String> allMissing = new TreeSet<>(missing);
-            allMissing.addAll(other.missing);
-            return new Supply(any || other.any, allMissing);
+            return new Supply(uniteSets(arriving, other.arriving), uniteSets(missing, other.missing));
+        }
+
+        private static Set<String> uniteSets(Set<String> first, Set<String> second) {
+            Set<String> union = new TreeSet<>(first);
+            union.addAll(second);
+            return union;
         }
     }
 
@@ -61,6 +65,8 @@ final class Stall implements Invariant {
         Map<String, Long> missingSinceTimes = new TreeMap<>();
         // No node can name a site that was created on the other side of a split.
         Set<String> unknownSources = new HashSet<>();
+        // What these have sent in a split arrives at healing, even if they are silent by then.
+        Set<String> undeliveredSources = new HashSet<>();
         // A fault begins up to one tick after the last sample without it.
         long boundNanos = subscriber.getQuery().maxDelayNanos() + InputData.TICK_NANOS;
         for (Map.Entry<Integer, ClusterSample> entry : history.samples().entrySet()) {
@@ -71,10 +77,22 @@ final class Stall implements Invariant {
             if (query == null || now < startTime || now >= subscriber.getDropTime()) {
                 continue;
             }
+            IntStream.range(0, history.sources().size())
+                    .filter(site -> history.isSending(site, entry.getKey()))
+                    .mapToObj(Topology::getSourceName)
+                    .filter(entry.getValue().activeProcesses()::contains)
+                    .forEach(undeliveredSources::add);
             Supply supply = new SupplySearch(
-                            history, entry.getKey(), entry.getValue(), subscriber, query, formerReplicas)
+                            history,
+                            entry.getKey(),
+                            entry.getValue(),
+                            subscriber,
+                            query,
+                            formerReplicas,
+                            undeliveredSources)
                     .findStageSupply(query.stages().size() - 1);
-            lastAnyTime = supply.any() ? now : lastAnyTime;
+            undeliveredSources.removeAll(supply.arriving());
+            lastAnyTime = supply.arriving().isEmpty() ? lastAnyTime : now;
             // A restarted process is active from the second sample after its start, so this looks ahead.
             ClusterSample nextSample = history.samples().getOrDefault(entry.getKey() + 1, entry.getValue());
             ClusterSample laterSample = history.samples().getOrDefault(entry.getKey() + 2, nextSample);
@@ -170,7 +188,8 @@ final class Stall implements Invariant {
             ClusterSample sample,
             SubscriberHistory subscriber,
             QueryEntry query,
-            Map<String, Set<String>> formerReplicas) {
+            Map<String, Set<String>> formerReplicas,
+            Set<String> undeliveredSources) {
         Supply findStageSupply(int stage) {
             Supply inputs = Supply.NO_INPUTS;
             for (QueryPlan.StageInput input : query.plan().stages().get(stage).inputs()) {
@@ -189,7 +208,7 @@ final class Stall implements Invariant {
                 supply = supply.combine(
                         replicas.stream().anyMatch(this::isAvailable)
                                 ? inputs
-                                : new Supply(false, Set.of(fragmentName)));
+                                : new Supply(Set.of(), Set.of(fragmentName)));
             }
             return supply;
         }
@@ -201,8 +220,10 @@ final class Stall implements Invariant {
                         && InputData.listTables(site).contains(table)
                         && subscriber.getQuery().template().readsSite(site)) {
                     String source = Topology.getSourceName(site);
-                    supply = supply.combine(
-                            isAvailable(source) ? new Supply(true, Set.of()) : new Supply(false, Set.of(source)));
+                    boolean isArriving = undeliveredSources.contains(source)
+                            && sample.isInSameComponent(source, subscriber.getProcessName());
+                    supply = supply.combine(new Supply(
+                            isArriving ? Set.of(source) : Set.of(), isAvailable(source) ? Set.of() : Set.of(source)));
                 }
             }
             return supply;

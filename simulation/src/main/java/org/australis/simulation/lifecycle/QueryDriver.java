@@ -35,6 +35,8 @@ final class QueryDriver {
     private final DeliveredRecord record;
     private final List<Endpoint> endpoints;
     private final List<StreamDriver> streams;
+    private final List<TableDriver> tables;
+    private final ReferenceDriver reference;
     private final NavigableMap<Integer, QueryVersion> versionsByNumber = new TreeMap<>();
     private final List<RecordSubscriber> subscribers = new ArrayList<>();
     private long start = Timestamps.END;
@@ -52,8 +54,16 @@ final class QueryDriver {
     private Runnable purgeListener = () -> {};
 
     /** Each of the {@code endpoints} runs one subscriber from the beginning. */
-    QueryDriver(RunContext context, String name, List<Endpoint> endpoints, List<StreamDriver> streams) {
+    QueryDriver(
+            RunContext context,
+            String name,
+            List<Endpoint> endpoints,
+            List<StreamDriver> streams,
+            List<TableDriver> tables,
+            ReferenceDriver reference) {
+        this.tables = tables;
         this.streams = streams;
+        this.reference = reference;
         this.context = context;
         this.name = name;
         this.endpoints = endpoints;
@@ -84,7 +94,7 @@ final class QueryDriver {
     void createQuery(QueryShape shape, String startOption) {
         QueryVersion version = new QueryVersion(0, shape, context.world().getTime());
         String sql = "CREATE QUERY " + name + " WITH (start = '" + startOption + "', " + drawOptions(version) + ") AS "
-                + version.formatSelect();
+                + formatSelect(version);
         context.statements().runStatement(() -> sql, message -> {
             versionsByNumber.put(0, version.withReply(context.world().getTime(), Timestamps.BEGINNING));
             if (message.isEmpty()) {
@@ -118,7 +128,7 @@ final class QueryDriver {
                 .sendStatement(
                         "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version) + extraOptions
                                 + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
-                                + ") AS " + version.formatSelect(),
+                                + ") AS " + formatSelect(version),
                         message -> versionsByNumber.put(
                                 number,
                                 version.withReply(context.world().getTime(), RunContext.parseFinalTimestamp(message))),
@@ -182,7 +192,7 @@ final class QueryDriver {
         purgeListener = () -> {
             subscribers.forEach(subscriber -> subscriber.getSubscription().close());
             subscribers.clear();
-            QueryDriver successor = new QueryDriver(context, name, endpoints, streams);
+            QueryDriver successor = new QueryDriver(context, name, endpoints, streams, tables, reference);
             successor.reusesName = true;
             listener.accept(successor);
         };
@@ -251,7 +261,23 @@ final class QueryDriver {
                         + Timestamps.format(reader.getStart()) + " and ends with the " + reader);
             }
         }
-        new RecordOracle(List.copyOf(versionsByNumber.values()), streams, start, dropRequestTime).checkRecord(record);
+        // After a purge, the name in a reply can be that of another query.
+        List<RowsReplacement> replacements = reference.getReplacements().stream()
+                .map(replacement -> isPurged && replacement.replyTime() > dropRequestTime
+                        ? replacement.withUnknownBoundaries()
+                        : replacement)
+                .toList();
+        new RecordOracle(List.copyOf(versionsByNumber.values()), replacements, streams, start, dropRequestTime)
+                .checkRecord(record);
+        GenerationOracle.checkRecord(record, versionsByNumber, replacements);
+    }
+
+    private String formatSelect(QueryVersion version) {
+        List<String> checkedTables = tables.stream()
+                .flatMap(table -> table.formatCheckedRows().stream())
+                .toList();
+        return (checkedTables.isEmpty() ? "" : "WITH " + String.join(", ", checkedTables) + " ")
+                + version.formatSelect(context.changesSchema());
     }
 
     private String drawOptions(QueryVersion version) {
@@ -343,7 +369,8 @@ final class QueryDriver {
 
     private boolean canExceedQuota(QueryEntry entry) {
         return versionsByNumber.values().stream()
-                .anyMatch(version -> version.canFail() && version.formatSelect().equals(entry.sql()));
+                .anyMatch(version ->
+                        version.canFail() && entry.sql().endsWith(version.formatSelect(context.changesSchema())));
     }
 
     private static boolean readsExpiredInput(CatalogSnapshot catalog, QueryEntry entry, long resultTime) {

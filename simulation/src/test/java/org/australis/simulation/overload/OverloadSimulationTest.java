@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Includes the seeds 1 to 9 at 70%, which have every trigger, and 6 to 9 at 90%. Each that fails is an expected failure. */
+/** Includes the seeds 1 to 9 at 70%, which have every trigger, and 6 to 9 at 90%. */
 class OverloadSimulationTest {
     @Test
     void clusterRecoversFromABurstWithinTheBudgetsOfTimeAndWork() {
@@ -27,37 +27,25 @@ class OverloadSimulationTest {
 
     @ParameterizedTest
     @CsvSource({
+        "1, 70, PAUSE",
         "2, 70, DISK_STALL",
         "3, 70, BURST",
+        "4, 70, AFFINITY",
         "5, 70, HOT_KEY",
         "6, 70, SPLIT",
+        "7, 70, COLD_START",
         "8, 70, RESTART",
+        "9, 70, SLOW_CPU",
         "11, 70, DISK_STALL",
         "53, 70, RESTART",
-        "6, 90, SPLIT"
+        "6, 90, SPLIT",
+        "7, 90, COLD_START",
+        "8, 90, RESTART",
+        "9, 90, SLOW_CPU"
     })
     void clusterRecoversWithinEveryBudget(long seed, int utilizationPercent, Trigger trigger) {
         assertThat(measureOverload(seed, utilizationPercent, trigger).listFailedChecks())
                 .isEmpty();
-    }
-
-    /** Exactly the listed checks are expected to fail, because of the named known issues. */
-    @ParameterizedTest(name = "seed {0} at {1}%: {3}")
-    @CsvSource({
-        "1, 70, PAUSE, N842 N460, LIVE_WAN SPAN_COMPUTATIONS",
-        "4, 70, AFFINITY, N842 N460 N461, LIVE_WAN SPAN_COMPUTATIONS WRONG_STATUS",
-        "7, 70, COLD_START, N842 N461, LIVE_WAN WRONG_STATUS",
-        "9, 70, SLOW_CPU, N842, RECOVERY_TIME LIVE_WAN",
-        "7, 90, COLD_START, N842 N461, LIVE_WAN WRONG_STATUS",
-        "8, 90, RESTART, K19, RECOVERY_TIME HEAP_GROWTH",
-        "9, 90, SLOW_CPU, N842 N461, RECOVERY_TIME LIVE_WAN HEAP_GROWTH WRONG_STATUS"
-    })
-    void clusterFailsOnlyTheChecksOfKnownIssues(
-            long seed, int utilizationPercent, Trigger trigger, String issueIds, String expectedFailures) {
-        assertThat(measureOverload(seed, utilizationPercent, trigger).listFailedChecks())
-                .map(Enum::name)
-                .as("the failed checks, given %s", issueIds)
-                .containsExactlyInAnyOrder(expectedFailures.split(" "));
     }
 
     /** The two excluded checks are K20, which {@link OverloadLatenessTest} shows with this seed. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Transport;
+import org.australis.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -247,8 +248,13 @@ final class Connector {
 
         @Override
         public void onFrame(byte[] frame) {
+            onBorrowedFrame(frame, frame.length);
+        }
+
+        @Override
+        public void onBorrowedFrame(byte[] buffer, int length) {
             if (path != null) {
-                path.link.receiveFrame(path, frame);
+                path.link.receiveFrame(path, new WireReader(buffer, 0, length));
                 if (relayName == null) {
                     roundTripNanos = path.link.getPeerClock().getRoundTripNanos();
                 }

@@ -1,10 +1,11 @@
 package org.australis.transport.session;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Transport;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -18,25 +19,30 @@ final class FrameWriter {
     static final int HEADER_BYTES = 2 + 2 * Long.BYTES + 2 * Integer.BYTES;
 
     private static final int ACKNOWLEDGEMENTS_PER_CREDIT = 16;
-    private static final int MAX_RETAINED_BYTES = 64 << 10;
 
-    private static final int MAX_SPARE_BODY_COUNT = 4;
+    /** A part that would make {@link #body} larger ends the frame, and goes to the connection without passing through it. */
+    private static final int MAX_BUFFERED_BYTES = 8 << 10;
 
-    /** The buffers over {@link #MAX_RETAINED_BYTES} that no link of a thread uses at present. */
-    private static final ThreadLocal<ArrayDeque<WireWriter>> SPARE_BODIES = ThreadLocal.withInitial(ArrayDeque::new);
+    private static final byte[] EMPTY_HEADER = new byte[HEADER_BYTES];
+    private static final SentFrame HEARTBEAT = new SentFrame(EMPTY_HEADER::clone, 0);
+
+    private record SentFrame(Transport.RetainedFrame bytes, int bodyBytes) {}
 
     private final SessionMessenger messenger;
     private final PeerClock peerClock;
     private final int maxBodyBytes;
     private final boolean crossesRegions;
     private final Supplier<Path> activePath;
-    private final ArrayDeque<byte[]> unacknowledgedFrames = new ArrayDeque<>();
-    private WireWriter body = new WireWriter();
+    private final ArrayDeque<SentFrame> unacknowledgedFrames = new ArrayDeque<>();
+    private final WireWriter body = new WireWriter();
     private long acknowledgedCount;
     private long receivedCount;
     private long bytesInFlight;
     private int bytesToAcknowledge;
+    private boolean isFrameRequired = true;
     private long lastSendTime;
+    private long lastGapEndTime = Long.MIN_VALUE;
+    private boolean wasLastFrameEmpty = true;
     private long lastHeaderTime = Long.MIN_VALUE;
 
     FrameWriter(
@@ -71,10 +77,18 @@ final class FrameWriter {
         beginRecord(RecordType.CLOSE, sessionId, 0);
     }
 
-    void writeMessage(long sessionId, WireReader message) {
+    /** Copies {@code message}, so the caller may reuse its arrays. */
+    void writeMessage(long sessionId, WireWriter message) {
+        if (message.isContiguous() && body.size() + message.size() <= MAX_BUFFERED_BYTES) {
+            beginRecord(RecordType.MESSAGE, sessionId, message.size());
+            body.writeVarLong(message.size());
+            body.writeRaw(message.array(), 0, message.size());
+            return;
+        }
+        WireReader reader = new WireReader(message.toChunks());
         do {
-            writeNextPart(sessionId, message);
-        } while (message.remaining() > 0);
+            writeNextPart(sessionId, reader);
+        } while (reader.remaining() > 0);
     }
 
     /** Writes one record with as much of {@code message} as a frame holds. */
@@ -85,27 +99,62 @@ final class FrameWriter {
         if (!isLast) {
             body.writeVarLong(message.remaining());
         }
-        body.writeChunks(message.readSharedBytes(partLength));
+        body.writeVarLong(partLength);
+        ChunkedBytes part = message.readSharedBytes(partLength);
+        if (body.size() + partLength > MAX_BUFFERED_BYTES) {
+            sendFrame(part);
+        } else {
+            part.forEachChunk(body::writeRaw);
+        }
     }
 
     /** Sends the queued records on the active path. With none, the frame is a heartbeat. */
     void sendFrame() {
+        sendFrame(ChunkedBytes.EMPTY);
+    }
+
+    /** {@code tail} is the payload of the last queued record. */
+    private void sendFrame(ChunkedBytes tail) {
         Path path = activePath.get();
         resendFrames(path);
-        byte[] frame = new byte[HEADER_BYTES + body.size()];
-        System.arraycopy(body.array(), 0, frame, HEADER_BYTES, body.size());
-        unacknowledgedFrames.add(frame);
-        bytesInFlight += body.size();
-        bytesToAcknowledge = 0;
-        body.clear();
-        if (body.array().length > MAX_RETAINED_BYTES) {
-            if (SPARE_BODIES.get().size() < MAX_SPARE_BODY_COUNT) {
-                SPARE_BODIES.get().push(body);
-            }
-            body = new WireWriter();
+        byte[] header = createHeader(FrameType.DATA, path.nextSequence++);
+        int bodyBytes = body.size() + tail.getSize();
+        if (bodyBytes == 0) {
+            transmitFrame(path, header);
+            unacknowledgedFrames.add(HEARTBEAT);
+        } else {
+            ChunkedBytes frame =
+                    ChunkedBytes.concatenateParts(List.of(ChunkedBytes.wrapArray(header), body.toChunks(), tail));
+            messenger.addWanSentBytes(crossesRegions && !path.isClosed ? frame.getSize() : 0);
+            unacknowledgedFrames.add(new SentFrame(
+                    path.isClosed ? frame.toByteArray()::clone : path.connection.sendAndRetain(frame), bodyBytes));
         }
-        transmitFrame(path, FrameType.DATA, path.nextSequence++, frame);
+        bytesInFlight += bodyBytes;
+        bytesToAcknowledge = 0;
+        isFrameRequired = false;
+        body.clear();
+        if (isSuspiciousGap(lastHeaderTime - lastSendTime)) {
+            lastGapEndTime = lastHeaderTime;
+        }
         lastSendTime = lastHeaderTime;
+        wasLastFrameEmpty = bodyBytes == 0;
+    }
+
+    /** Makes the next {@link #flush} send a frame, unless another one leaves first. */
+    void requireFrame() {
+        isFrameRequired = true;
+    }
+
+    /** Sends the queued records, if there are any or a frame is required. */
+    void flush() {
+        if (body.size() > 0 || isFrameRequired) {
+            sendFrame();
+        }
+    }
+
+    /** Frees the unacknowledged frames of a link that has closed. */
+    void releaseFrames() {
+        recordAcknowledgement((int) acknowledgedCount + unacknowledgedFrames.size());
     }
 
     /** Sends the unacknowledged frames that {@code path} has not carried. */
@@ -114,10 +163,11 @@ final class FrameWriter {
             return;
         }
         long sequence = acknowledgedCount;
-        for (byte[] frame : unacknowledgedFrames) {
+        for (SentFrame frame : unacknowledgedFrames) {
             if (sequence >= path.nextSequence) {
-                // Another connection may still hold the array.
-                transmitFrame(path, FrameType.DATA, sequence, frame.clone());
+                byte[] copy = frame.bytes().copyBytes();
+                System.arraycopy(createHeader(FrameType.DATA, sequence), 0, copy, 0, HEADER_BYTES);
+                transmitFrame(path, copy);
             }
             sequence++;
         }
@@ -126,7 +176,22 @@ final class FrameWriter {
 
     /** Sends a probe or its answer, which is only a header. */
     void sendHeader(Path path, FrameType type) {
-        transmitFrame(path, type, 0, new byte[HEADER_BYTES]);
+        transmitFrame(path, createHeader(type, 0));
+    }
+
+    /** Returns whether this side has sent no frame for so long, and so recently, that a probe which arrives now may be the result. */
+    boolean hasRecentlyFallenSilent() {
+        long now = messenger.getClock().monotonicNanos();
+        return isSuspiciousGap(now - lastSendTime)
+                || lastGapEndTime > now - messenger.getTimeouts().getLongestRoundTripNanos();
+    }
+
+    private boolean isSuspiciousGap(long gapNanos) {
+        return gapNanos > messenger.getTimeouts().getSuspicionNanos();
+    }
+
+    boolean wasLastFrameEmpty() {
+        return wasLastFrameEmpty;
     }
 
     long getLastSendTime() {
@@ -153,7 +218,9 @@ final class FrameWriter {
                     + unacknowledgedFrames.size() + " are in flight");
         }
         for (int index = 0; index < frameCount; index++) {
-            bytesInFlight -= unacknowledgedFrames.remove().length - HEADER_BYTES;
+            SentFrame frame = unacknowledgedFrames.remove();
+            frame.bytes().release();
+            bytesInFlight -= frame.bodyBytes();
             acknowledgedCount++;
         }
         return frameCount > 0;
@@ -176,17 +243,20 @@ final class FrameWriter {
         return bytesToAcknowledge >= messenger.getCreditBytes() / ACKNOWLEDGEMENTS_PER_CREDIT;
     }
 
-    private void transmitFrame(Path path, FrameType type, long sequence, byte[] frame) {
+    private byte[] createHeader(FrameType type, long sequence) {
         // Send times are unique, since they order the frames of different paths.
         lastHeaderTime = Math.max(lastHeaderTime + 1, messenger.getClock().monotonicNanos());
-        ByteBuffer.wrap(frame)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .put((byte) type.ordinal())
-                .putLong(lastHeaderTime)
-                .putLong(peerClock.createEcho(lastHeaderTime))
-                .put((byte) (messenger.getReadDelayNanos() > 0 ? 1 : 0))
-                .putInt((int) receivedCount)
-                .putInt((int) sequence);
+        WireWriter header = new WireWriter(HEADER_BYTES);
+        header.writeEnum(type);
+        header.writeLong(lastHeaderTime);
+        header.writeLong(peerClock.createEcho(lastHeaderTime));
+        header.writeBoolean(messenger.getReadDelayNanos() > 0);
+        header.writeInt((int) receivedCount);
+        header.writeInt((int) sequence);
+        return header.array();
+    }
+
+    private void transmitFrame(Path path, byte[] frame) {
         if (!path.isClosed) {
             messenger.addWanSentBytes(crossesRegions ? frame.length : 0);
             path.connection.send(frame);
@@ -196,13 +266,6 @@ final class FrameWriter {
     private void beginRecord(RecordType type, long sessionId, int payloadBytes) {
         if (body.size() > 0 && body.size() + payloadBytes > maxBodyBytes) {
             sendFrame();
-        }
-        int requiredBytes = body.size() + payloadBytes;
-        if (requiredBytes > Math.max(body.array().length, MAX_RETAINED_BYTES / 8)
-                && !SPARE_BODIES.get().isEmpty()) {
-            WireWriter spare = SPARE_BODIES.get().pop();
-            spare.writeRaw(body.array(), 0, body.size());
-            body = spare;
         }
         body.writeVarLong(type.createTag(sessionId));
     }

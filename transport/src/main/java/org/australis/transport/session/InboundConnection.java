@@ -1,8 +1,10 @@
 package org.australis.transport.session;
 
+import java.util.Arrays;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
+import org.australis.core.wire.WireReader;
 import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,12 +36,17 @@ final class InboundConnection implements Transport.Handler {
 
     @Override
     public void onFrame(byte[] frame) {
+        onBorrowedFrame(frame, frame.length);
+    }
+
+    @Override
+    public void onBorrowedFrame(byte[] buffer, int length) {
         if (path != null) {
-            path.link.receiveFrame(path, frame);
+            path.link.receiveFrame(path, new WireReader(buffer, 0, length));
         } else if (nestedConnection != null) {
-            nestedConnection.receiveCarrierFrame(frame);
+            nestedConnection.receiveCarrierFrame(Arrays.copyOf(buffer, length));
         } else if (!refused) {
-            authenticate(frame);
+            authenticate(Arrays.copyOf(buffer, length));
         }
     }
 

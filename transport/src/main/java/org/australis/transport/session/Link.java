@@ -1,6 +1,5 @@
 package org.australis.transport.session;
 
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.ChunkedBytes;
@@ -32,8 +32,6 @@ final class Link {
 
     static final int MAX_CLIENT_SESSION_COUNT = 4096;
 
-    private static final int MIN_SHARED_PART_BYTES = 4 << 10;
-
     private final SessionMessenger messenger;
     private final long id;
     private final boolean isTunnelOnly;
@@ -50,8 +48,9 @@ final class Link {
     private final Map<Long, MultiplexedSession> sessions = new LinkedHashMap<>();
     private final Set<MultiplexedSession> blockedSessions = new LinkedHashSet<>();
     private final MemoryBudget.Reservation partialMessageBytes;
-    private final Map<Long, WireWriter> partialMessagesBySession = new HashMap<>();
+    private final Map<Long, PartialMessage> partialMessagesBySession = new HashMap<>();
     private final MessageQueues queues;
+    private Scheduler.@Nullable Timer postponedHeartbeat;
     private long partialByteCount;
     private long nextSessionId;
     private long lastReceiveNanos;
@@ -230,7 +229,7 @@ final class Link {
         } else if (queues.hasMessages(sessionId)) {
             queues.addMessage(sessionId, ChunkedBytes.wrapArray(message.toByteArray()));
         } else {
-            writer.writeMessage(sessionId, new WireReader(message.toChunks()));
+            writer.writeMessage(sessionId, message);
         }
         requestFlush();
     }
@@ -257,7 +256,10 @@ final class Link {
             while (!queues.isEmpty() && writer.hasCredit()) {
                 queues.writeNextPart();
             }
-            writer.sendFrame();
+            writer.flush();
+            if (messenger.getClock().monotonicNanos() - writer.getLastSendTime() < timeouts.getTickNanos()) {
+                cancelPostponedHeartbeat();
+            }
         }
     }
 
@@ -273,15 +275,40 @@ final class Link {
         if (getSilenceNanos() >= timeouts.base().sessionTimeoutNanos()
                 && !getActivePath().connection.hasUndeliveredFrames()) {
             close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
-        } else if (now - writer.getLastSendTime()
-                >= timeouts.getHeartbeatIdleNanos(dialer == null && trafficClass.detectsStalls())) {
-            writer.sendFrame();
+        } else {
+            sendDueHeartbeat(now);
         }
     }
 
-    void receiveFrame(Path path, byte[] frame) {
+    /** A heartbeat that periodic data would follow at once is postponed, since it would double the frames of the link. */
+    private void sendDueHeartbeat(long now) {
+        boolean isFrequent = dialer == null && trafficClass.detectsStalls();
+        long idleNanos = now - writer.getLastSendTime();
+        if (idleNanos < timeouts.getHeartbeatIdleNanos(isFrequent)) {
+            return;
+        }
+        cancelPostponedHeartbeat();
+        long delayNanos = timeouts.getMaxDataGapNanos() - idleNanos;
+        if (!isFrequent || writer.wasLastFrameEmpty() || delayNanos <= 0) {
+            writer.sendFrame();
+            return;
+        }
+        postponedHeartbeat = messenger.getScheduler().scheduleUrgently(delayNanos, () -> {
+            cancelPostponedHeartbeat();
+            writer.sendFrame();
+        });
+    }
+
+    private void cancelPostponedHeartbeat() {
+        if (postponedHeartbeat != null) {
+            postponedHeartbeat.cancel();
+            postponedHeartbeat = null;
+        }
+    }
+
+    /** The bytes of {@code reader} may be reused after the call. */
+    void receiveFrame(Path path, WireReader reader) {
         try {
-            WireReader reader = new WireReader(frame);
             FrameType type = reader.readEnum(FrameType.VALUES);
             if (type != FrameType.DATA && (type == FrameType.PROBE) != (dialer == null)) {
                 throw reader.createError("unexpected frame type " + type);
@@ -333,6 +360,8 @@ final class Link {
         }
         closed = true;
         LOGGER.debug("The connection with {} closed: {}", peerName, cause);
+        cancelPostponedHeartbeat();
+        writer.releaseFrames();
         paths.closeAllPaths();
         partialMessagesBySession.clear();
         queues.discardAllMessages();
@@ -349,8 +378,9 @@ final class Link {
     private Path createPath(Transport.Connection connection, Path.Kind kind) {
         if (trafficClass == TrafficClass.BULK) {
             connection.deliverInBackground();
-        } else if (trafficClass == TrafficClass.INGEST && principal.role() == Role.NODE) {
-            connection.raiseReadLimit(messenger.getCreditBytes());
+        } else if (trafficClass.detectsStalls() && principal.role() == Role.NODE) {
+            // A node has a LIVE link to most others, and all that a poll reads stays in memory until its turn.
+            connection.raiseReadLimit(messenger.getCreditBytes() / (trafficClass == TrafficClass.LIVE ? 4 : 1));
         }
         return new Path(this, connection, kind);
     }
@@ -392,6 +422,7 @@ final class Link {
             paths.recordDataFrame(path);
         }
         if (isFirst || writer.isAcknowledgementDue()) {
+            writer.requireFrame();
             requestFlush();
         }
         while (isNew && reader.remaining() > 0 && !closed) {
@@ -443,56 +474,56 @@ final class Link {
             }
             case CHUNK -> {
                 int remainingBytes = reader.readVarInt();
-                if (session != null
-                        && (partialMessagesBySession.containsKey(sessionId) || session.admitMessage(remainingBytes))) {
+                WireReader part = reader.readSlice(reader.readVarLong());
+                PartialMessage message = partialMessagesBySession.get(sessionId);
+                if (session != null && message == null && session.admitMessage(remainingBytes)) {
                     // A client could announce bytes that it never sends.
-                    int capacity = principal.role() == Role.NODE ? remainingBytes : 0;
-                    partialMessagesBySession.computeIfAbsent(sessionId, _ -> WireWriter.createChunked(capacity));
-                    appendPart(session, reader);
-                } else {
-                    reader.readSlice(reader.readVarLong());
+                    message = new PartialMessage(
+                            principal.role() == Role.NODE ? remainingBytes : 0,
+                            session.borrowsMessages() ? messenger.getReceiveBuffers() : null);
+                    partialMessagesBySession.put(sessionId, message);
+                }
+                if (session != null && message != null) {
+                    appendPart(session, message, part);
                 }
             }
             case MESSAGE -> {
-                WireReader message = session != null && partialMessagesBySession.containsKey(sessionId)
-                        ? completeMessage(session, reader)
-                        : reader.readSlice(reader.readVarLong());
+                WireReader part = reader.readSlice(reader.readVarLong());
                 if (session != null) {
-                    session.notifyMessage(message);
+                    deliverMessage(session, part);
                 }
             }
         }
     }
 
-    private WireReader completeMessage(MultiplexedSession session, WireReader reader) {
-        WireWriter message = appendPart(session, reader);
+    private void deliverMessage(MultiplexedSession session, WireReader lastPart) {
+        PartialMessage message =
+                partialMessagesBySession.isEmpty() ? null : partialMessagesBySession.get(session.getId());
+        if (message == null) {
+            session.notifyMessage(
+                    session.borrowsMessages() ? lastPart : new WireReader(lastPart.readRaw(lastPart.remaining())));
+            return;
+        }
+        appendPart(session, message, lastPart);
         removePartialMessage(session.getId());
         session.releaseMessage();
-        return new WireReader(message.toChunks());
+        message.deliverTo(session);
     }
 
-    private WireWriter appendPart(MultiplexedSession session, WireReader reader) {
-        ByteBuffer view = reader.readView(reader.readVarLong());
-        WireWriter message =
-                partialMessagesBySession.computeIfAbsent(session.getId(), _ -> WireWriter.createChunked(0));
+    private void appendPart(MultiplexedSession session, PartialMessage message, WireReader part) {
         int maxBytes = isUnbounded(session.getService(), false) ? Integer.MAX_VALUE : Session.MAX_MESSAGE_BYTES;
-        if (view.remaining() > maxBytes - message.size()) {
-            throw reader.createError("a chunked message exceeds " + maxBytes + " bytes");
+        int partBytes = part.remaining();
+        if (partBytes > maxBytes - message.getSize()) {
+            throw part.createError("a chunked message exceeds " + maxBytes + " bytes");
         }
-        // A short part must not keep its whole frame in memory.
-        if (8L * view.remaining() >= 7L * view.array().length && view.remaining() >= MIN_SHARED_PART_BYTES) {
-            message.writeShared(ChunkedBytes.wrapRange(view.array(), view.arrayOffset(), view.remaining()));
-        } else {
-            message.writeRaw(view.array(), view.arrayOffset(), view.remaining());
-        }
-        addPartialBytes(view.remaining());
-        return message;
+        message.appendPart(part);
+        addPartialBytes(partBytes);
     }
 
     private void removePartialMessage(long sessionId) {
-        WireWriter message = partialMessagesBySession.remove(sessionId);
+        PartialMessage message = partialMessagesBySession.remove(sessionId);
         if (message != null) {
-            addPartialBytes(-message.size());
+            addPartialBytes(-message.getSize());
         }
     }
 

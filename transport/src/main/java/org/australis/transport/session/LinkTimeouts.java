@@ -21,6 +21,11 @@ record LinkTimeouts(Timeouts base) {
         return getHeartbeatIntervalNanos(isFrequent) - getTickNanos() * 4 / 5;
     }
 
+    /** Returns how long a frequent heartbeat waits after data. Most data follows once per heartbeat interval, with some jitter. */
+    long getMaxDataGapNanos() {
+        return base.heartbeatIntervalNanos() + getTickNanos() / 3;
+    }
+
     /** Returns the time by which a frequent heartbeat or an acknowledgement is overdue when the other paths are probed. */
     long getSuspicionNanos() {
         return base.heartbeatIntervalNanos() + getTickNanos();

@@ -106,6 +106,13 @@ final class MultiplexedSession implements Session {
     }
 
     @Override
+    public void raiseReadLimit(int byteCount) {
+        if (link != null) {
+            link.getActivePath().connection.raiseReadLimit(byteCount);
+        }
+    }
+
+    @Override
     public long getRoundTripNanos() {
         return peerClock.getRoundTripNanos();
     }
@@ -178,6 +185,10 @@ final class MultiplexedSession implements Session {
             memory.addHeldBytes(-reservedBytes);
             reservedBytes = 0;
         }
+    }
+
+    boolean borrowsMessages() {
+        return handler != null && handler.borrowsMessages();
     }
 
     void notifyMessage(WireReader message) {

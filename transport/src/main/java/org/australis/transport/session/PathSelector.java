@@ -37,6 +37,7 @@ final class PathSelector {
     private boolean hasActivePathDelivered;
     private long lastReceiveNanos;
     private long lastAcknowledgementNanos;
+    private long lastHealthyNanos = Long.MIN_VALUE;
     private long lastUnhealthyNanos;
     private long newestDataSendTime = Long.MIN_VALUE;
 
@@ -119,9 +120,12 @@ final class PathSelector {
         }
     }
 
-    /** On the acceptor, answers a probe. A relayed one also fetches the lost frames, which saves a round trip. */
+    /**
+     * On the acceptor, answers a probe. A relayed one also fetches the lost frames, which saves a round trip, unless a delay of
+     * this process has caused it.
+     */
     void answerProbe(Path path) {
-        if (path.isRelayed()) {
+        if (path.isRelayed() && !writer.hasRecentlyFallenSilent()) {
             writer.resendFrames(path);
         }
         writer.sendHeader(path, FrameType.PROBE_ANSWER);
@@ -133,9 +137,11 @@ final class PathSelector {
             return false;
         }
         path.roundTripNanos = Math.min(clock.getEventNanos() - path.probeNanos, timeouts.getLongestRoundTripNanos());
+        // An answer to the probe of an earlier suspicion may have left before the peer fell silent again.
+        boolean isOfThisSuspicion = path.probeNanos >= lastHealthyNanos;
         path.probeNanos = Path.NO_PROBE;
         path.isAbandoned = false;
-        return state != State.HEALTHY || (activePath.isRelayed() && !path.isRelayed());
+        return (state != State.HEALTHY && isOfThisSuspicion) || (activePath.isRelayed() && !path.isRelayed());
     }
 
     /** Sends the unacknowledged frames, and all later ones, on {@code path}. */
@@ -154,7 +160,11 @@ final class PathSelector {
 
     /** On the dialer, probes the standby paths that could improve on the active one, and closes the useless ones. */
     void maintainStandbyPaths(State state) {
-        lastUnhealthyNanos = state == State.HEALTHY ? lastUnhealthyNanos : clock.getNanos();
+        if (state == State.HEALTHY) {
+            lastHealthyNanos = clock.getNanos();
+        } else {
+            lastUnhealthyNanos = clock.getNanos();
+        }
         for (int index = standbyPaths.size() - 1; index >= 0; index--) {
             Path path = standbyPaths.get(index);
             if (isUseless(path, state == State.HEALTHY && hasActivePathDelivered)) {

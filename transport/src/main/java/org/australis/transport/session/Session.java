@@ -61,6 +61,12 @@ public interface Session {
      */
     void keepStandbyRelays();
 
+    /**
+     * Lets one poll read about {@code byteCount} of the session's current connection, so that a busy loop does not limit its
+     * throughput. The bytes stay in memory until their turn.
+     */
+    void raiseReadLimit(int byteCount);
+
     /** Returns the smallest recent round trip of the connection, or 0 if none has been measured. */
     long getRoundTripNanos();
 

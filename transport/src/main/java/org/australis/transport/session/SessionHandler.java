@@ -8,8 +8,16 @@ public interface SessionHandler {
     /** On the connecting side, the session has opened or reopened. The peer has a new handler with no state. */
     default void onOpen(Session session) {}
 
-    /** {@code message} is valid only during the call. */
+    /** The handler may keep the bytes of {@code message}, unless it {@linkplain #borrowsMessages borrows} them. */
     void onMessage(Session session, WireReader message);
+
+    /**
+     * Returns whether the handler is done with the bytes of a message when {@link #onMessage} returns. Messages of under 256 KiB
+     * then arrive in a reused buffer. {@code readBytes} and {@code readChunks} are safe for such a handler.
+     */
+    default boolean borrowsMessages() {
+        return false;
+    }
 
     default void onWritable(Session session) {}
 

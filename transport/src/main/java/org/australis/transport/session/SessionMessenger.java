@@ -2,6 +2,7 @@ package org.australis.transport.session;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class SessionMessenger implements Messenger {
     private final LinkTimeouts timeouts;
     private final ObserverClock observerClock;
     private final ArrayDeque<Link> linksToFlush = new ArrayDeque<>();
+    private final Deque<WireWriter> receiveBuffers = new ArrayDeque<>();
     private @Nullable WireWriter spareBuffer;
     private Scheduler.@Nullable Timer tickTimer;
     private int ticksPerRun;
@@ -278,6 +280,11 @@ public final class SessionMessenger implements Messenger {
         if (link.getPeer().getLinks().isEmpty()) {
             peers.remove(link.getPeerName());
         }
+    }
+
+    /** Returns the pool of {@link PartialMessage}. */
+    Deque<WireWriter> getReceiveBuffers() {
+        return receiveBuffers;
     }
 
     /** Returns an empty buffer. An encoder that sends another message gets a second one. */

@@ -54,6 +54,11 @@ final class Tunnel implements Transport.Connection, SessionHandler {
     }
 
     @Override
+    public boolean borrowsMessages() {
+        return true;
+    }
+
+    @Override
     public void onMessage(Session session, WireReader message) {
         if (!connected) {
             connected = true;

@@ -28,6 +28,11 @@ final class TunnelForwarder implements SessionHandler {
     }
 
     @Override
+    public boolean borrowsMessages() {
+        return true;
+    }
+
+    @Override
     public void onMessage(Session session, WireReader message) {
         if (target == null) {
             target = transport.connect(config.getNode(message.readString()).name(), new TargetHandler(session));

@@ -142,6 +142,23 @@ class PathSwitchTest {
     }
 
     @Test
+    void peerWithLongTasksSendsNoDataThroughARelay() {
+        long byteCount = links.getByteCount();
+        long sentCount = acceptorEnd.sentCount + dialerEnd.sentCount;
+        SplittableRandom random = world.createRandom();
+        for (int round = 0; round < 200; round++) {
+            world.getProcess("b").pause();
+            world.runFor(random.nextInt(150, 300) * MILLISECOND);
+            world.getProcess("b").resume();
+            world.runFor(random.nextInt(5, 100) * MILLISECOND);
+        }
+
+        long largeMessageCount = (acceptorEnd.sentCount + dialerEnd.sentCount - sentCount) / 50;
+        assertThat(links.getByteCount() - byteCount).isLessThan(largeMessageCount * 330_000);
+        assertAllMessagesArrive();
+    }
+
+    @Test
     void furtherSessionsAddNoConnection() {
         long connectCount = links.getConnectCount();
         for (int index = 0; index < 100; index++) {

@@ -83,6 +83,20 @@ class SessionMessengerTest {
     }
 
     @Test
+    void periodicDataReplacesTheHeartbeatsUntilItStops() {
+        Session session = openSession(TrafficClass.LIVE);
+        long frameCount = world.getNetwork().getFrameCount();
+        for (int index = 0; index < 70; index++) {
+            sendBytes(serverEvents.acceptedSessions.getFirst(), new byte[1]);
+            world.runFor((index % 2 == 0 ? 93 : 108) * MILLISECOND);
+        }
+
+        assertThat(world.getNetwork().getFrameCount() - frameCount).isBetween(78L, 82L);
+        assertThat(world.tryRunUntil(() -> session.getSilenceNanos() > 120 * MILLISECOND, SECOND))
+                .isFalse();
+    }
+
+    @Test
     void silentSplitClosesBothEndsAndHealingReopensQuickly() {
         Session session = openSession(TrafficClass.LIVE);
         for (int round = 1; round <= 20; round++) {

@@ -64,7 +64,7 @@ public final class CommittedReader {
     public void close() {
         pendingStep = null;
         timer.cancel();
-        readers.forEach(SourceReader::closeSession);
+        readers.forEach(SourceReader::close);
     }
 
     private void pollReaders() {

@@ -9,6 +9,8 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
+import org.australis.core.wire.SpillMemory;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.exchange.TransferTimeout;
 import org.australis.dataflow.input.wire.EncodedRows;
@@ -23,20 +25,47 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives the rows of one source under credit. When a member fails or refuses, the next one continues where it has stopped. */
 final class SourceReader implements SessionHandler {
-    /** One message's rows. Several steps can have a part of them, and decode them once. */
-    private static final class Block {
+    /**
+     * One message's rows. They wait outside the heap, since collections would copy and then promote a whole window. Several steps can have a
+     * part of them, and decode them once.
+     */
+    private final class Block {
         final long to;
+        /** Has no payload. */
         final EncodedRows rows;
+
+        final long byteCount;
+        private SpillMemory.@Nullable Location location;
+        private ChunkedBytes payload;
         private @Nullable Batch batch;
 
-        Block(long to, EncodedRows rows) {
+        Block(long to, EncodedRows receivedRows) {
             this.to = to;
-            this.rows = rows;
+            rows = receivedRows.withPayload(ChunkedBytes.EMPTY);
+            byteCount = receivedRows.estimateBufferedBytes();
+            location = input.trySpillPayload(receivedRows.payload());
+            payload = location == null ? receivedRows.payload() : ChunkedBytes.EMPTY;
+        }
+
+        /** The event loop must call it before any thread calls {@link #decodeRows}. */
+        void loadPayload() {
+            if (location != null) {
+                payload = location.readPayload();
+                releaseLocation();
+            }
+        }
+
+        void releaseLocation() {
+            if (location != null) {
+                input.releasePayload(location);
+                location = null;
+            }
         }
 
         synchronized Batch decodeRows(long from, long end) {
             if (batch == null) {
-                batch = rows.decodeBatch();
+                batch = rows.withPayload(payload).decodeBatch();
+                payload = ChunkedBytes.EMPTY;
             }
             return from <= rows.firstRowTime() && rows.rowsEnd() <= end ? batch : batch.slice(from, end);
         }
@@ -118,10 +147,12 @@ final class SourceReader implements SessionHandler {
         List<Block> parts = blocks.stream()
                 .filter(block -> block.rows.firstRowTime() < to && block.rows.rowsEnd() > from)
                 .toList();
+        parts.forEach(Block::loadPayload);
         while (!blocks.isEmpty() && blocks.getFirst().to <= to) {
-            long byteCount = blocks.removeFirst().rows.estimateBufferedBytes();
-            bufferedBytes -= byteCount;
-            uncreditedBytes += byteCount;
+            Block block = blocks.removeFirst();
+            block.releaseLocation();
+            bufferedBytes -= block.byteCount;
+            uncreditedBytes += block.byteCount;
         }
         if (session != null && uncreditedBytes >= windowBytes / 8) {
             session.send(new InputRequest.Credit(uncreditedBytes)::write);
@@ -147,11 +178,25 @@ final class SourceReader implements SessionHandler {
         }
     }
 
-    void closeSession() {
+    /** Discards the rows that no step has returned. */
+    void close() {
+        closeSession();
+        blocks.forEach(Block::releaseLocation);
+        blocks.clear();
+        bufferedBytes = 0;
+        receivedEnd = takenEnd;
+    }
+
+    private void closeSession() {
         if (session != null) {
             session.close();
             session = null;
         }
+    }
+
+    @Override
+    public boolean borrowsMessages() {
+        return true;
     }
 
     @Override
@@ -203,7 +248,7 @@ final class SourceReader implements SessionHandler {
 
     private void addBlock(Block block) {
         blocks.add(block);
-        bufferedBytes += block.rows.estimateBufferedBytes();
+        bufferedBytes += block.byteCount;
         receivedEnd = block.to;
         firstFailureNanos = Long.MAX_VALUE;
         trimmedMembers.clear();

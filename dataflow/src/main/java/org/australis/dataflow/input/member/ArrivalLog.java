@@ -40,7 +40,8 @@ final class ArrivalLog {
     private final Map<Span, Long> unsealedIndexes = new HashMap<>();
     private final Map<MessageKey, List<InputMessage.LiveRows>> messages = new HashMap<>();
 
-    private final Map<StreamSpan, List<PartitionView.StreamRows>> rowsBySpan = new HashMap<>();
+    /** By the span and the number of the table's columns, which ALTER TABLE can raise within a tick. */
+    private final Map<Map.Entry<StreamSpan, Integer>, List<PartitionView.StreamRows>> rowsBySpan = new HashMap<>();
 
     private long readRowCount;
     private long firstIndex;
@@ -167,7 +168,9 @@ final class ArrivalLog {
                 return new RowEncoder(view.getTable(), key.selection(), Integer.MAX_VALUE)
                         .encodeSpan(
                                 span,
-                                rowsBySpan.computeIfAbsent(span, _ -> readRows(span, arrival.maxRowCount())),
+                                rowsBySpan.computeIfAbsent(
+                                        Map.entry(span, view.getTable().schema().size()),
+                                        _ -> readRows(span, arrival.maxRowCount())),
                                 (part, rows) -> new InputMessage.LiveRows(part, arrival.originNanos(), rows));
             } catch (AustralisException | UncheckedIOException exception) {
                 LOG.debug("Cannot push {}, which must be fetched: {}", span, exception.getMessage());

@@ -130,7 +130,7 @@ final class FetchResponder {
                         : new InputMessage.FetchEnd());
     }
 
-    private record PreparedStep(StreamSpan span, CompletableFuture<Supplier<List<PartitionView.StreamRows>>> rows) {}
+    private record PreparedStep(StreamSpan span, CompletableFuture<Supplier<EncodedRows>> rows) {}
 
     private final class Answer {
         private final InputRequest.Fetch request;
@@ -236,7 +236,7 @@ final class FetchResponder {
         private CompletableFuture<List<InputMessage.FetchedRows>> readStep(StreamSpan span, boolean isCommitted) {
             BiFunction<StreamSpan, EncodedRows, InputMessage.FetchedRows> messageFactory =
                     (part, rows) -> new InputMessage.FetchedRows(part, isCommitted, rows);
-            return prepareRows(span, isCommitted)
+            return prepareRows(span, isCommitted, PartitionView.SegmentConsumer.NONE)
                     .thenCompose(rows -> offloadWork(() -> encoder.encodeSpan(span, rows.get(), messageFactory)));
         }
 
@@ -249,7 +249,7 @@ final class FetchResponder {
                         request.span().streams(),
                         from,
                         view.findStepEnd(from, end, environment.capacities().stepRowCount()));
-                steps.add(new PreparedStep(span, prepareRows(span, true)));
+                steps.add(new PreparedStep(span, prepareTranscoding(span)));
                 from = span.to();
             } while (from < end
                     && steps.size() < countNextSteps()
@@ -265,12 +265,17 @@ final class FetchResponder {
                                 byteCount += parts.getLast().rows().estimateBufferedBytes()) {
                             PreparedStep step = steps.remove();
                             parts.add(new InputMessage.FetchedRows(
-                                    step.span(),
-                                    true,
-                                    encoder.encodeRows(step.rows().join().get())));
+                                    step.span(), true, step.rows().join().get()));
                         }
                         return parts;
                     }));
+        }
+
+        private CompletableFuture<Supplier<EncodedRows>> prepareTranscoding(StreamSpan span) {
+            SegmentTranscoder transcoder = new SegmentTranscoder(
+                    view.getTable().schema().size(), request.selection(), new Span(span.from(), span.to()));
+            return prepareRows(span, true, transcoder)
+                    .thenApply(rows -> () -> transcoder.finishStep(encoder.selectRows(rows.get())));
         }
 
         private int countNextSteps() {
@@ -278,9 +283,9 @@ final class FetchResponder {
         }
 
         private CompletableFuture<Supplier<List<PartitionView.StreamRows>>> prepareRows(
-                StreamSpan span, boolean isCommitted) {
+                StreamSpan span, boolean isCommitted, PartitionView.SegmentConsumer consumer) {
             return view.readStreamsAsynchronously(
-                    span, isCommitted, request.selection().findReadColumns()::get);
+                    span, isCommitted, request.selection().findReadColumns()::get, consumer);
         }
 
         private <T> CompletableFuture<T> offloadWork(Supplier<T> work) {

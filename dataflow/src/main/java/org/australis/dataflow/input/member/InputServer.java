@@ -20,8 +20,8 @@ import org.australis.transport.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the rows of this node's ingest partitions. One tick sends the changes of all partitions to all sessions, so that they
- * leave in one frame per peer.
+ * Serves the rows of this node's ingest partitions. A partition sends its changes to all sessions together, about once per heartbeat
+ * interval: see {@link PartitionPublisher}.
  */
 public final class InputServer {
     /** A change waits for this fraction of a tick before it is sent to urgent sessions, and twice that after the last send. */
@@ -68,7 +68,7 @@ public final class InputServer {
         firstSubscription.complete(null);
         if (tickTimer == null) {
             tickTimer = endpoint.scheduler()
-                    .scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::runTick);
+                    .scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::runTick);
         }
         PartitionPublisher publisher = publishers.get(request.partition());
         if (publisher == null || !publisher.isObserving(view)) {
@@ -76,7 +76,7 @@ public final class InputServer {
                 publisher.close();
             }
             publisher = new PartitionPublisher(
-                    endpoint.environment().clock(),
+                    endpoint.environment(),
                     view,
                     () -> catalogStreamsByTable.apply(request.partition().table()),
                     this::scheduleUrgentTick);

@@ -6,6 +6,9 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.ingest.PartitionView;
@@ -14,22 +17,37 @@ import org.australis.transport.session.Session;
 /**
  * The subscriptions to one partition. It closes all of them when the member discards readable rows, so a committed frontier never
  * follows other content than was committed in the same session.
+ *
+ * <p>It sends to all of them when its committed frontier reaches a multiple of the heartbeat interval in event time, since the steps
+ * of heads and most windows end there. Without such a commit, it sends after one interval.
  */
 final class PartitionPublisher implements PartitionView.Observer {
+    /** A commit that is further behind the last live arrival is backlog, and waits for a tick. */
+    private static final int MAX_LIVE_LAG_CELL_COUNT = 10;
+
     private final Clock clock;
+    private final Scheduler scheduler;
+    private final long intervalNanos;
     private final PartitionView view;
     private final Supplier<List<TableEntry.Stream>> catalogStreams;
     private final Runnable urgentChangeListener;
     private final ArrivalLog arrivals;
     private final List<Subscription> subscriptions = new ArrayList<>();
+    private long arrivalCellIndex = Long.MIN_VALUE;
+    private long sentCellIndex = Long.MIN_VALUE;
+    private long nextTickNanos = Long.MIN_VALUE;
+    private long nextCommitSendNanos = Long.MIN_VALUE;
+    private boolean isCommitCheckQueued;
     private boolean isClosed;
 
     PartitionPublisher(
-            Clock clock,
+            Environment environment,
             PartitionView view,
             Supplier<List<TableEntry.Stream>> catalogStreams,
             Runnable urgentChangeListener) {
-        this.clock = clock;
+        clock = environment.clock();
+        scheduler = environment.scheduler();
+        intervalNanos = environment.timeouts().heartbeatIntervalNanos();
         this.view = view;
         this.catalogStreams = catalogStreams;
         this.urgentChangeListener = urgentChangeListener;
@@ -63,8 +81,39 @@ final class PartitionPublisher implements PartitionView.Observer {
         }
     }
 
-    /** Sends the changes to all subscriptions. Those that have caught up since the last call have shared their encoded rows. */
+    /** Call it twice per heartbeat interval. */
     void runTick() {
+        if (clock.monotonicNanos() >= nextTickNanos) {
+            // The next but one tick sends again, even if this one is late.
+            nextTickNanos = clock.monotonicNanos() + intervalNanos * 3 / 4;
+            sendToAll();
+        }
+    }
+
+    private void sendIfCellIsCommitted() {
+        isCommitCheckQueued = false;
+        long now = clock.monotonicNanos();
+        long cellIndex = findCommittedCellIndex();
+        boolean isLive = cellIndex <= arrivalCellIndex && cellIndex >= arrivalCellIndex - MAX_LIVE_LAG_CELL_COUNT;
+        if (isLive && cellIndex > sentCellIndex && now >= nextCommitSendNanos) {
+            // Event time can advance much faster than the clock.
+            nextCommitSendNanos = now + intervalNanos / 2;
+            nextTickNanos = now + intervalNanos;
+            sendToAll();
+        }
+    }
+
+    private long findCommittedCellIndex() {
+        long frontier = Timestamps.END;
+        for (int index = 0; index < view.getStreams().size(); index = view.findEqualStreamsEnd(index)) {
+            frontier = Math.min(frontier, view.getStreams().get(index).getCommittedFrontier());
+        }
+        return Math.floorDiv(frontier, intervalNanos);
+    }
+
+    /** The subscriptions that have caught up since the last call have shared their encoded rows. */
+    private void sendToAll() {
+        sentCellIndex = findCommittedCellIndex();
         sendChanges(_ -> true);
         arrivals.clearCaches();
     }
@@ -87,11 +136,20 @@ final class PartitionPublisher implements PartitionView.Observer {
     @Override
     public void onArrival(PartitionView.LiveArrival arrival) {
         arrivals.addArrival(arrival);
-        onCommit();
+        arrivalCellIndex = Math.floorDiv(arrival.span().to(), intervalNanos);
+        notifyUrgentChange();
     }
 
     @Override
     public void onCommit() {
+        if (!isCommitCheckQueued) {
+            isCommitCheckQueued = true;
+            scheduler.execute(this::sendIfCellIsCommitted);
+        }
+        notifyUrgentChange();
+    }
+
+    private void notifyUrgentChange() {
         if (subscriptions.stream().anyMatch(Subscription::isUrgent)) {
             urgentChangeListener.run();
         }

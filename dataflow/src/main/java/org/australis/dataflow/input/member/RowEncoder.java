@@ -59,10 +59,10 @@ record RowEncoder(TableDefinition table, Selection selection, int partRowCount) 
         return parts;
     }
 
-    /** Returns the selected rows as one part, whatever their number and their streams. */
-    EncodedRows encodeRows(List<PartitionView.StreamRows> rows) {
-        return EncodedRows.encodeBatch(Batch.concatenate(
-                rows.stream().map(part -> selection.selectRows(part.rows())).toList()));
+    /** Returns the selected rows as one batch, whatever their number and their streams. */
+    Batch selectRows(List<PartitionView.StreamRows> rows) {
+        return Batch.concatenate(
+                rows.stream().map(part -> selection.selectRows(part.rows())).toList());
     }
 
     private long[] listPartEnds(List<Batch> batches, long end) {

@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.run;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +13,7 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.protocol.admin.ClusterStatus;
 
-/** Where the fragments of each query run, according to a status report. */
+/** The nodes to which the fragments of each query are assigned, whether or not they answered the status request. */
 public record Placement(Map<String, List<Replica>> replicasByQuery) {
     /** One replica of a fragment. */
     public record Replica(int stage, int partition, String node, int regionIndex) {}
@@ -20,16 +21,18 @@ public record Placement(Map<String, List<Replica>> replicasByQuery) {
     public static Placement fromStatus(ClusterConfig config, List<ClusterStatus.QueryStatus> queries) {
         Map<String, List<Replica>> replicasByQuery = new TreeMap<>();
         for (ClusterStatus.QueryStatus query : queries) {
-            replicasByQuery.put(
-                    query.name(),
-                    query.fragments().stream()
-                            .map(fragment -> new Replica(
-                                    fragment.stage(),
-                                    fragment.partition(),
-                                    fragment.node(),
-                                    LocalClusterOptions.parseRegionIndex(
-                                            config.getNode(fragment.node()).region())))
-                            .toList());
+            List<Replica> replicas = new ArrayList<>();
+            for (int stage = 0; stage < query.stages().size(); stage++) {
+                List<List<String>> partitions = query.stages().get(stage).replicasByPartition();
+                for (int partition = 0; partition < partitions.size(); partition++) {
+                    for (String node : partitions.get(partition)) {
+                        int regionIndex = LocalClusterOptions.parseRegionIndex(
+                                config.getNode(node).region());
+                        replicas.add(new Replica(stage, partition, node, regionIndex));
+                    }
+                }
+            }
+            replicasByQuery.put(query.name(), replicas);
         }
         return new Placement(replicasByQuery);
     }

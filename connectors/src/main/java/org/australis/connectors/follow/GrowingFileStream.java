@@ -1,0 +1,144 @@
+package org.australis.connectors.follow;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.australis.connectors.input.Input;
+import org.australis.connectors.input.InputContext;
+import org.australis.connectors.input.TextPosition;
+import org.australis.core.AustralisException;
+
+/** Reads a file that another process appends to, until that writer has left it. It fails if the file is truncated or rewritten,
+ * and throws {@link BreakException} if that may have happened before its first record. */
+public final class GrowingFileStream extends InputStream {
+    public static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final Path path;
+    private final OpenFile file;
+    private final BooleanSupplier hasWriterLeft;
+    private final RowProbe probe;
+    private long offset;
+    private TextPosition lastPosition;
+
+    /** The last bytes that were read. A file that is rewritten to at least its former size differs only in content. */
+    private byte[] tail;
+
+    /** {@code file} has or has had {@code path}. */
+    public GrowingFileStream(
+            Path path,
+            OpenFile file,
+            TextPosition start,
+            Input input,
+            InputContext context,
+            BooleanSupplier hasWriterLeft)
+            throws IOException {
+        this.path = path;
+        this.hasWriterLeft = hasWriterLeft;
+        this.file = file;
+        probe = new RowProbe(input, context);
+        offset = start.offset();
+        lastPosition = start;
+        tail = file.readBytesBefore(offset);
+        if (offset > 0 && !file.computeFingerprint(offset).equals(start.fingerprint())) {
+            throw createTruncationError();
+        } else if (offset > 0) {
+            file.resumeAfterRecord();
+        }
+    }
+
+    public TextPosition computeEndPosition() throws IOException {
+        return new TextPosition(offset, lastPosition.lineCount(), "", file.computeFingerprint(offset));
+    }
+
+    @Override
+    public int available() throws IOException {
+        return Math.clamp(file.channel.size() - offset, 0, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public int read() {
+        throw new UnsupportedOperationException("the file is read in blocks");
+    }
+
+    @Override
+    public int read(byte[] buffer, int bufferOffset, int length) throws IOException {
+        while (true) {
+            // The check precedes the read, so that the file is read to its end.
+            boolean isLastRead = hasWriterLeft.getAsBoolean();
+            int count = file.channel.read(ByteBuffer.wrap(buffer, bufferOffset, length), offset);
+            if (!file.verifyStart()) {
+                throw new BreakException(path);
+            }
+            boolean isContinuous =
+                    file.verifySeenRow(end -> probe.hasRowBefore(file.channel, end, lastPosition.formatText()));
+            requireUnchangedTail();
+            if (!isContinuous) {
+                throw new BreakException(path);
+            }
+            if (count >= 0) {
+                appendTail(buffer, bufferOffset, count);
+            }
+            if (count >= 0 || isLastRead) {
+                return count;
+            }
+            try {
+                Thread.sleep(POLL_INTERVAL);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted while following " + path);
+            }
+        }
+    }
+
+    /** Returns {@code position} with the fingerprint of the bytes that were read before it. */
+    public TextPosition addFingerprint(TextPosition position) {
+        if (!file.tryPassRecord()) {
+            throw new BreakException(path);
+        }
+        try {
+            lastPosition = position.withFingerprint(file.computeFingerprint(position.offset()));
+            requireUnchangedTail();
+            return lastPosition;
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + path, exception);
+        }
+    }
+
+    /** A writer that reopens the path need not repeat its header. After title lines, the next file is expected to have them too. */
+    public TextPosition createSuccessorStart() throws IOException {
+        String head = new String(file.readBytesBefore(OpenFile.SAMPLE_BYTES), StandardCharsets.UTF_8);
+        return head.startsWith(lastPosition.formatText())
+                ? new TextPosition(0, 0, lastPosition.formatText(), "")
+                : TextPosition.START;
+    }
+
+    private void requireUnchangedTail() throws IOException {
+        if (!Arrays.equals(tail, file.readBytesBefore(offset))) {
+            throw createTruncationError();
+        }
+    }
+
+    private AustralisException createTruncationError() {
+        return new AustralisException(
+                AustralisException.Code.NOT_FOUND,
+                path + " was truncated or rewritten after " + offset
+                        + " bytes. Run the command again to continue with the new content, after a gap");
+    }
+
+    private void appendTail(byte[] buffer, int bufferOffset, int count) {
+        int newByteCount = Math.min(count, OpenFile.SAMPLE_BYTES);
+        int oldByteCount = Math.min(tail.length, OpenFile.SAMPLE_BYTES - newByteCount);
+        tail = ByteBuffer.allocate(oldByteCount + newByteCount)
+                .put(tail, tail.length - oldByteCount, oldByteCount)
+                .put(buffer, bufferOffset + count - newByteCount, newByteCount)
+                .array();
+        offset += count;
+    }
+}

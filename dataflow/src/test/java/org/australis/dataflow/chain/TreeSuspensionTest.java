@@ -1,0 +1,49 @@
+package org.australis.dataflow.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.australis.core.io.Timeouts;
+import org.junit.jupiter.api.Test;
+
+class TreeSuspensionTest {
+    private static final LaneTree TREE = new LaneTree(7, new Route(PlanFragment.FIRST, "head", List.of()), true, 0);
+
+    private final TreeSuspension suspension = new TreeSuspension(TREE, Timeouts.DEFAULT, 0);
+    private long nowNanos;
+
+    @Test
+    void treePausesOnlyOnceItsOutputStaysLate() {
+        assertThat(runSeconds(10, true, false, LongUnaryOperator.identity())).isFalse();
+        assertThat(runSeconds(3, false, false, LongUnaryOperator.identity())).isFalse();
+        assertThat(runSeconds(1, false, false, LongUnaryOperator.identity())).isTrue();
+    }
+
+    @Test
+    void lateTreeResumesWhenAbsentInputStopsTheCorrection() {
+        assertThat(runSeconds(5, false, true, LongUnaryOperator.identity())).isTrue();
+        assertThat(runSeconds(4, false, true, _ -> 1)).isFalse();
+    }
+
+    @Test
+    void lateTreeResumesWhenTheCorrectionStopsWithoutAKnownFault() {
+        assertThat(runSeconds(10, false, false, _ -> 1)).isTrue();
+        assertThat(runSeconds(10, false, false, _ -> 1)).isFalse();
+    }
+
+    /** Returns whether the tree is suspended at the end. {@code resultFrontier} is a function of the time. */
+    private boolean runSeconds(
+            int secondCount, boolean isTimely, boolean lacksInput, LongUnaryOperator resultFrontier) {
+        boolean isSuspended = false;
+        for (int second = 0; second < secondCount; second++) {
+            nowNanos += SECOND;
+            List<Long> ids = List.of(TREE.id());
+            LaneMessage.Demand demand = new LaneMessage.Demand(
+                    ids, isTimely ? ids : List.of(), List.of(), false, false, resultFrontier.applyAsLong(nowNanos));
+            isSuspended = suspension.checkSuspension(demand, lacksInput, nowNanos);
+        }
+        return isSuspended;
+    }
+}

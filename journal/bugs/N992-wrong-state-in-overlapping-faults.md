@@ -1,0 +1,11 @@
+# N992: A wrong state during overlapping faults
+
+Status: open
+
+**Found** by the soak. None of these is traced, and they may have different causes. A change of schedule changes which seeds fail.
+
+| `soak SEED 1` | Commit | Violation |
+|---|---|---|
+| 10275 | b56fd92d | `correcting` 3 s after the last input became unreachable. Its steps have one row, and its link is saturated. |
+| 50429 | a70f39b5 | `stalled` on stage 1 although a site is reachable, with late rows |
+| 50641 | a70f39b5 | `tentative` 3 s after the last input became unreachable |
