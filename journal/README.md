@@ -99,8 +99,8 @@ One file per design decision: the problem, the options, the measurements and wha
 | [query-start](query-start.md) | What a query's start means |
 | [regression-run](regression-run.md) | The reproductions of earlier bugs, run again |
 | [released-data](released-data.md) | Testing that released data opens |
-| [relocation](relocation.md) | Chains in all regions, and moving a running query |
 | [removed-nodes](removed-nodes.md) | What a removed node can still do; bridges |
+| [recovered-work](recovered-work.md) | What was taken from the refused commit 38feb5bf |
 | [replay-cost](replay-cost.md) | The CPU cost of a correction |
 | [replay-gate](replay-gate.md) | Replay and backlog yield while live output is late |
 | [replay-jobs](replay-jobs.md) | Jobs on other nodes compute a backlog, once for both chains |
@@ -118,7 +118,6 @@ One file per design decision: the problem, the options, the measurements and wha
 | [runtime-results](runtime-results.md) | What the runtime's replacement gained and cost |
 | [scan-replicas](scan-replicas.md) | One execution of a scan, or two; no log of its output |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
-| [schema-changes](schema-changes.md) | Changing a live schema |
 | [sealed-job-output](sealed-job-output.md) | Jobs seal panes, and a step merges its windows together |
 | [security](security.md) | Certificates for nodes, tokens for clients |
 | [session-layer](session-layer.md) | Session layer |

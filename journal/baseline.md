@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit e8327290339e3c0ca8fa46cb330c0fd74067c635. Later versions are measured against it.
 
-The machine is virtual, with 32 AMD EPYC threads and 128 GiB. The commands are in [docs/internals/benchmark.md](../docs/internals/benchmark.md).
+The machine is virtual, with 32 AMD EPYC threads and 128 GiB. The commands are in [docs/benchmark.md](../docs/benchmark.md).
 `region-split` ran on this commit, and `restarts` on its parent, 296507d, which differs only in how backlog is paced. Each
 ran once. Both passed the gate, and all 30 `transient_alert` queries ran as 8 stages on separate nodes.
 

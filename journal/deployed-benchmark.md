@@ -37,5 +37,5 @@ now metrics. The overload scenarios are refused, since their correction bound ne
 
 One run used `init --inventory`, six `australis node` processes with TLS, four load processes and two oracle parts, at 10,000 tuples/s with 20
 queries and one node paused for 7 s. It passed the gate with no late row among 30,936, and exited with 1 for 13 tentative spans before the
-fault, on a saturated machine. A verified part of 10 subscriptions had 9 to 14 kB. The costs in `docs/internals/benchmark.md` are derived from
+fault, on a saturated machine. A verified part of 10 subscriptions had 9 to 14 kB. The costs in `docs/benchmark.md` are derived from
 [the local gate's](sliced-oracle.md).

@@ -78,11 +78,3 @@ pause was not found. HTTP segments, timed once under that load, took 8.9 s for 1
 242 variants of five samples gave one kind of silent misread: with `null = '-9999'`, the spelling `-9999.0` was read as a value. A
 numeric marker now matches any spelling. A title line in a file without a header chose the delimiter for all rows; it is now one bad
 row. NUL bytes before the header are reported as an encoding error, which names UTF-16.
-
-## Compressed files and arrays
-
-gzip, Zstandard and ZIP use the JDK and the library that Parquet already brings. Commons Compress would add bzip2, xz and tar, but is a further dependency;
-those formats get a message with the command that unpacks them. `ZipFile` verifies no checksum, so the reader does.
-
-An array is JSON text in every format, and `set` extracts its elements. Making each element a field would have needed it in the first record, which an empty array lacks.
-The hint about a schema registry had been given for any line that began with two NUL bytes. It now needs a topic or a first line, and a schema id other than 0.

@@ -16,7 +16,7 @@ detection whose veto is cut off, or the tenth brightest of the remaining sites. 
    10 s window that began before the cut may have its partial aggregate in the cut-off region, so even earlier input is out
    of reach. After healing, the backlog arrives at some unknown time.
 5. **Compute the results over a smallest and a largest admissible view, and require the rows that are in both.** Chosen.
-   `docs/internals/benchmark.md` defines the views and when each applies. Options 1 to 4 were rejected on these arguments.
+   `docs/benchmark.md` defines the views and when each applies. Options 1 to 4 were rejected on these arguments.
 
 Reachability comes from the scenario and from the placement before the load, never from what the engine reports during the
 fault.

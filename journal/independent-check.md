@@ -3,7 +3,7 @@
 ## Problem
 
 The simulation and the Sky Watch gate were written with the engine, and the simulation takes its expected rows from the
-engine. `bench faults` ([manual](../docs/internals/history-checker.md)) was written from the design, the interface and the user docs,
+engine. `bench faults` ([manual](../docs/history-checker.md)) was written from the design, the interface and the user docs,
 before its author had read the engine's source.
 
 ## What the documents promise

@@ -31,7 +31,7 @@ trip at all. The cost is that `members[0]` is only the preferred primary.
 **A seal can be forgotten.** One member suffices to end an epoch. If it then loses its disk, it can rejoin the two that
 never heard of the change, and the old epoch commits beside the new one. So a member that lacks committed entries counts
 only after a catalog call has confirmed the epoch. Requiring that after every restart would also cover an undetectable
-rollback, but then no member could restart during a split. `docs/internals/ingest.md` states the remaining case.
+rollback, but then no member could restart during a split. `docs/ingest.md` states the remaining case.
 
 **New members start from the state, not from the consumer floor.** While a region is cut off, the floor of every global
 query stays at the time of the split, so the rows above it can be gigabytes. A new member gets the committed state and

@@ -4,7 +4,7 @@
 
 A head runs its query's scans, so the rows of every region must reach it: live and uncommitted for tentative output, and provably committed for the
 record. The earlier runtime paid per query, region and tick. The protocol had to cost per node instead, within a heap of 256 MiB.
-[The result](../docs/internals/input-protocol.md) differs from its design in the points below.
+[The result](../docs/input-protocol.md) differs from its design in the points below.
 
 ## Decisions
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Plans of several fragments still ran on the runtime in which each hop decided what is absent. [The model](later-stages-model.md) had ten rules for running them on heads.
-They needed lane output files, a second checkpoint, lane ancestry in every status, and replay jobs. [lane-protocol.md](../docs/internals/lane-protocol.md) describes what was built instead.
+They needed lane output files, a second checkpoint, lane ancestry in every status, and replay jobs. [lane-protocol.md](../docs/lane-protocol.md) describes what was built instead.
 
 ## Options
 

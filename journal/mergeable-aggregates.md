@@ -3,7 +3,7 @@
 ## Problem
 
 Regions aggregate partially and rows arrive in any order, yet no bit of a result may change. The rejected options were not built;
-[the manual](../docs/reference/sql-plans.md#throughput) has the figures of the chosen ones.
+[the manual](../docs/sql-plans.md#throughput) has the figures of the chosen ones.
 
 | Function | Rejected | Chosen |
 |---|---|---|

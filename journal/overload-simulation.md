@@ -77,7 +77,7 @@ third of its healthy rows. Recomputed scans are at most 5% of the rows.
 ## The second model
 
 The first model let code pass that never recovered on real processes from a pause or from too few cores. Its checks were also weaker than the
-design's budgets. [The manual](../docs/internals/simulation.md#overload) defines the triggers and the measurements.
+design's budgets. [The manual](../docs/simulation.md#overload) defines the triggers and the measurements.
 
 | Change | Why |
 |---|---|

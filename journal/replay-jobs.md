@@ -4,7 +4,7 @@
 
 With the first heads, a real 30 s storm was not corrected within 45 s ([N833](bugs/N833-heads-do-not-recover-from-a-storm.md)). Both chains replayed. Each query did so by itself, through the
 buffer of the live input, on the nodes whose heaps were fullest, and queries that drifted apart each fetched the node's whole selection again.
-[replay.md](../docs/internals/replay.md) has the result.
+[replay.md](../docs/replay.md) has the result.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # An independent check of the restore
 
-A model that had not written the restore followed `docs/operators/restore.md` on real processes, at commit 9a48af5e.
+A model that had not written the restore followed `docs/restore.md` on real processes, at commit 9a48af5e.
 
 ## Method
 

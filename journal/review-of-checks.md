@@ -29,7 +29,7 @@ all input was cut off). The table counts the other seeds that fail without the e
 | A paused site drains and disconnects first | | Accepted, with a gap: no random run has a connected source that sends only heartbeats. |
 
 A count of 0 does not show that the product meets the stricter check: the exemptions were written for seeds that failed. The soak
-figure in [simulation](../docs/internals/simulation.md) was measured with them, so its `Freshness` count is a lower bound for today's check.
+figure in [simulation](../docs/simulation.md) was measured with them, so its `Freshness` count is a lower bound for today's check.
 
 ## Checkers of real clusters
 

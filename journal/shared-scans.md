@@ -64,67 +64,10 @@ The rules alone gave 454 at 250 ms. One bundle of further changes, not measured 
   collector. `WeakBatch` keeps the memo.
 - A row filter without a branch took about 3.6 ns per row in C1. Collecting 64 results in a word before storing any took about 2.5.
 
-## Sealing a scan's pane without merging it
-
-The stage of a hopping window imported each pane of its scan into a table, and exported it again to seal it. A stage has one scan over all
-regions, so that merged nothing. It now seals the input if a step has one batch with whole panes in order, and merges any other input as before.
-
-`QueryBenchmark beam_health 2 STEP` with C1, second pass, before and after. The digests are equal. Each is one run on a busy machine, so only the bytes
-are reliable. The scan did not change, and its times show the noise.
-
-| Step | Scan, ms/s | Stage, ms/s | Allocation, MB/s | State, MiB |
-|---|---|---|---|---|
-| 250 ms | 46.5, 52.7 | 33.0, 29.5 | 73.4, 61.7 | 56.0, 56.0 |
-| 1,000 ms | 26.4, 31.5 | 26.8, 26.8 | 53.9, 42.2 | 50.7, 50.7 |
-
-The guess that this merge was much of the stage's time was wrong: the times show no gain beyond the noise.
-
-Sealing also copied the dependent states, and encoded them into a buffer of their decoded size. Pooled arrays and a buffer of half that size took the allocation
-at steps of 1,000 ms from 42.2 to 34.8 MB/s. That run had 35.5 ms/s in the scan and 29.1 in the stage.
-
-Before that second change, a profile of all 200 queries at 250 ms (333 ms/s and 170 MB/s, with the warm-up) was flat: no call path had over 5% of the time or 5.5% of the allocation.
-Among the largest allocations were the backup of a large step (about 7%), decoding dependent states (6%) and the copies of deferred rows (6%).
-
-## Candidate rows and joined selections
-
-`QueryBenchmark '' 2 STEP SLICE` with C1, in ms per second of traffic for all 200 queries. *Before* also lacks [sealed job output](sealed-job-output.md), which saves about 20. The variants
-ran side by side on a shared machine, whose speed varied by 1.5 times; the last run at 400 ms was disturbed. Jobs' steps ignore the windows, as those of 400 ms do.
-
-| Step, slice | Before | After | `sky_hotspot` scan | `transient_alert` scan | MB/s allocated | Estimated MiB |
-|---|---|---|---|---|---|---|
-| 250, 5,000 | 254, 243, 241 | 195, 190, 194 | 49, 47, 46 to 26, 26, 27 | 25, 24, 23 to 16, 15, 15 | 179 to 140 | 72 to 74 |
-| 400, 2,000 | 254, 243, 254 | 200, 179, 254 | 68, 62, 68 to 34, 29, 41 | 23, 23, 24 to 16, 14, 20 | 192 to 145 | 77 to 83 |
-
-The target of 170 is missed. The results and the stages' checkpoints have the same bytes. The guess that the distinct count was the cost of `sky_hotspot` was wrong: it took 5% of that family.
-
-| Cost | Change | Gain, from single runs side by side |
-|---|---|---|
-| Each of 30 scans copied its rows of a batch until the batch replaced the copies. Key hashes took two multiplications and a `long[]`. | A batch is retained whole if the last step's was, and as many scans held that. A hash has one multiplication. | Together, `sky_hotspot` 55 to 43 and 18.5 to 8.6 MB/s; `site_cluster` 15.7 to 13.6 |
-| Each scan tested the hash of every retained row, and read its candidates from cold memory | `CandidateRows`: the first scan copies the rows of the keys that may pass any filter, and stricter scans narrow that copy | `sky_hotspot` 57 to 37, for 7 MB/s more |
-| A selective scan passed about 10 rows per source and pane through all its operators. C1 has no intrinsic for `Math.floor`, which took 2% of that family. | `SelectionBuffer`, and a cast for small positive values | `transient_alert` scan 26 to 15 |
-| The top-N summary kept 12 bytes per row | It keeps a minimum per 32 rows | `brightest` 8.5 to 4.1 MB/s, and no time |
-
-The estimate of the state rose because the first scan of a step is charged for the whole batch until the others hold it.
-
-These failed:
-
-- Copying candidates only if they were under a quarter of the rows. A few cells with a third of all rows pass the weak thresholds, so there was hardly a copy.
-- A maximum without a branch, and scanning small join chunks instead of sorting their deadlines. Neither gained more than the noise.
-- Joining selections that the consumer reads in place, and emitting them after larger ones. That changed the order of the rows in checkpoints.
-
-Two allocations that led the profile of a real storm followed. A step of a window aggregate that ends no pane no longer copies its state merely because its input is large: the `beam_health` scans
-fell from 43.3 to 31.9 MB/s at steps of 250 ms. Dependent states are gathered without a `long[]` copy: their stages fell from 18.4 to 15.6 MB/s live, and from 6.2 to 5.5 in a replay.
-All 200 queries then took 184, 196 and 189 ms at 250 ms, beside 248, 260 and 246 before, and allocated 129 MB/s.
-
-What remains is flat: no call path has over 4%. `transient_alert` takes about 35 in seven stages, a fifth of that for encoding and hashing their output. The `beam_health` scans take about 45, and the
-interval joins' stages 25, of which sorting rows into chunks is a quarter.
-
 ## Not built
 
 **Shared closed panes.** The deltas of `beam_health` are not sparse. 23,400 rows a second fall between its filters, on 3,000 keys. Of 1,575,000 stored
 states, 85% differ from the common one and 47% are distinct. Computed from those counts, its 51 MiB would become 24 with perfect deduplication, about 28 with packed
 deltas, and 30 to 43 with the common pane and the other rows. Each needs a registry of panes, and sharing again after every restore.
-A checkpoint must then refer to the common pane and the delta. If it expanded them, the copies for a standby would restore the full size during a correction.
-A query's quota must still count its whole panes, or dropping one query could fail another.
 
 **One join with the weakest bounds.** All four join families take about 40 ms/s live and 26 in a replay. A join has state between batches, so a memo cannot share it.

@@ -69,7 +69,7 @@ The last came from that test and not from a seed: the disk test at creation shif
 | 9b46094 | 22,616 | 0 | 0 | 304; and one node with an empty, full disk failed to start (5040417) |
 | 139d642 | 22,076 | **1** (6310198, reported as an error) | 0 | 299 |
 
-The third row exists because [queued writes](../docs/reference/storage.md#a-slow-or-full-disk) made a real kill harsher than the simulated one. It was a
+The third row exists because [queued writes](../docs/storage.md#a-slow-or-full-disk) made a real kill harsher than the simulated one. It was a
 one-line change in `SimulatedProcess.crash`, and is not kept, since tests of the page cache need the milder crash.
 
 Seed 4021183 reported a lost stable row, and the simulated source was wrong. The region's other site had a fast clock, so the pause was filled up to the

@@ -42,7 +42,7 @@ rest were faults of timeliness.
 
 Without full disks, 21 of 150 seeds failed at first, 3 of 300 after the first three changes, and 8 of 1,000 before the
 sixth. Those counts include the faults of the checks below, which were corrected along the way. With all
-changes and all fault kinds, 2 of 500 new seeds failed; `docs/internals/simulation.md` describes both.
+changes and all fault kinds, 2 of 500 new seeds failed; `docs/simulation.md` describes both.
 
 ## Faults of the checks themselves
 

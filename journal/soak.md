@@ -3,7 +3,7 @@
 ## Problem
 
 About 1 seed in 100 failed, and the draw lacked ten kinds of fault. The goal was none in 100,000. It was missed: 93 of 141,857
-fail. [The manual](../docs/internals/simulation.md#results) has the current figures.
+fail. [The manual](../docs/simulation.md#results) has the current figures.
 
 ## Method
 

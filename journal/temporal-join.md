@@ -44,4 +44,4 @@ matching code, the value index and `LIMIT` are those of the other joins.
   of 8, and each group is probed as an interval join. So a probe tests about 8 versions of a key per group at most.
 - A mutable hash table was not built: a fork would copy it, and probes and versions would have to alternate row by row.
 
-The figures are in `docs/reference/sql-plans.md`.
+The figures are in `docs/sql-plans.md`.

@@ -26,7 +26,7 @@ check_installation() (
     python -m pip install --quiet --no-index --no-deps --no-build-isolation --target "$PYTHONPATH" "$2"
     test -f "$PYTHONPATH/australis/py.typed"
     ./australis cluster up --regions 3 --nodes-per-region 1
-    awk '/^```python/ { inside = 1; next } inside && /^```/ { exit } inside' docs/astronomers/python-client.md | python - |
+    awk '/^```python/ { inside = 1; next } inside && /^```/ { exit } inside' docs/python-client.md | python - |
         grep 'beam 280, S/N 2143.69'
     stop_cluster
 )

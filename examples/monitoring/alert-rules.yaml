@@ -1,4 +1,4 @@
-# Prometheus alert rules for a scrape job named "australis". See docs/operators/monitoring.md.
+# Prometheus alert rules for a scrape job named "australis". See docs/monitoring.md.
 groups:
   - name: australis
     rules:

@@ -137,21 +137,6 @@ def test_reference_table(client: Client) -> None:
     assert "named" in [row[0] for row in client.execute_sql("SHOW QUERIES")[0].rows]
 
 
-def test_replaced_reference_table_keeps_the_record(client: Client) -> None:
-    writer = create_table(client, "tagged_hits", "dm INT")
-    client.execute_sql("CREATE REFERENCE TABLE tags (name VARCHAR, dm INT)")
-    client.load_reference_table("tags", [{"name": "old", "dm": 57}])
-    client.execute_sql("CREATE QUERY tagged AS SELECT k.name FROM tagged_hits h JOIN tags k ON h.dm = k.dm")
-    writer.send_rows([{"ts": "2027-01-01T00:00:00Z", "dm": 57}])
-    client.load_reference_table("tags", [{"name": "new", "dm": 57}], replace=True)
-    writer.send_rows([{"ts": "2027-01-01T00:00:01Z", "dm": 57}])
-    writer.close_streams()
-    assert [alert.values["name"] for alert in client.subscribe_alerts("tagged") if alert.type == "new"] == [
-        "old",
-        "new",
-    ]
-
-
 def test_read_token_and_its_revocation(
     cluster: LocalCluster, client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -184,9 +169,7 @@ def test_refuses_an_untrusted_certificate_and_plaintext_beyond_loopback(client: 
 
 
 def test_documented_example(cluster: LocalCluster) -> None:
-    script = re.findall(
-        r"```python\n(.*?)```", (REPOSITORY / "docs/astronomers/python-client.md").read_text(), re.DOTALL
-    )[0]
+    script = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python-client.md").read_text(), re.DOTALL)[0]
     environment = os.environ | {
         "AUSTRALIS_CLUSTER": str(cluster.directory),
         "PYTHONPATH": str(REPOSITORY / "python/src"),

@@ -93,17 +93,14 @@ class Client:
     def describe_query(self, query: str) -> QueryDescription:
         return parse_query_description(self._transport.request_json(format_query_path(query)))
 
-    def load_reference_table(self, table: str, rows: Rows, *, replace: bool = False) -> None:
-        """Load the whole content of a reference table. With `replace`, it may already have other rows."""
+    def load_reference_table(self, table: str, rows: Rows) -> None:
+        """Load the whole content of a reference table."""
         description = self.describe_table(table)
         frame = convert_to_frame(description, rows)
         if isinstance(rows, Iterator) and len(frame) == 0:
             raise AustralisError("invalid", "rows is an empty or consumed iterator; pass [] to load an empty table")
         body = json.dumps({"columns": encode_columns(description, frame)})
-        path = f"/v1/tables/{quote(table, safe='')}/rows"
-        if replace:
-            path += f"?replace=true&catalog_version={self._transport.request_json('/v1/catalog')['version']}"
-        self._transport.request_json(path, body.encode(), idempotent=not replace, read_timeout=60)
+        self._transport.request_json(f"/v1/tables/{quote(table, safe='')}/rows", body.encode(), read_timeout=60)
 
     def open_writer(
         self, table: str, streams: str | Sequence[str], *, start: TimeLike | None = None, has_all_rows: bool = False

@@ -1,4 +1,4 @@
-// The parts of the HTTP API's JSON that the console reads. See docs/reference/http.md.
+// The parts of the HTTP API's JSON that the console reads. See docs/http.md.
 export type State = "stable" | "tentative" | "correcting" | "stalled" | "dropped";
 export type Missing = {
   table?: string;

@@ -1,2 +1,2 @@
-/** {@code australis bench peers}: comparisons with other engines. See docs/internals/peers.md. */
+/** {@code australis bench peers}: comparisons with other engines. See docs/peers.md. */
 package org.australis.benchmarks;

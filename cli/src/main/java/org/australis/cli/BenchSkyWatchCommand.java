@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
@@ -42,8 +41,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "skywatch",
         description = "Run the Sky Watch benchmark on a local cluster. It exits with 1 if a promise is broken.",
-        footer =
-                "%nFor a deployed cluster, run these steps, each after the same options. See docs/internals/benchmark.md.",
+        footer = "%nFor a deployed cluster, run these steps, each after the same options. See docs/benchmark.md.",
         sortOptions = false)
 final class BenchSkyWatchCommand implements Callable<Integer> {
     @Spec
@@ -79,14 +77,6 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             description =
                     "Give every query a chain in these regions, and a site_cluster query also in its own. Default: the cluster chooses.")
     List<String> queryRegions = new ArrayList<>();
-
-    @Option(
-            names = "--queries-in-all-regions",
-            paramLabel = "REGEX",
-            description =
-                    "Give the matching queries a chain in every region, and a subscriber in each region that they read.")
-    @Nullable
-    Pattern allRegionsPattern;
 
     @Mixin
     NodeProcessOptions processOptions = new NodeProcessOptions();
@@ -332,12 +322,7 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 streamsPerSite,
                 processOptions.createClusterOptions(regionCount, regionNodeCount, WanProfile.RING),
                 SkyWatchWorkload.listQueries(regionCount, workload.queryPattern, workload.queryCount).stream()
-                        .map(query -> allRegionsPattern != null
-                                        && allRegionsPattern
-                                                .matcher(query.name())
-                                                .find()
-                                ? SkyWatchWorkload.placeChainsInAllRegions(query)
-                                : SkyWatchWorkload.placeChains(query, queryRegions))
+                        .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))
                         .toList(),
                 ramp,
                 warmup,

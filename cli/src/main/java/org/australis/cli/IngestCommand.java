@@ -113,9 +113,6 @@ final class IngestCommand implements Callable<Integer> {
     @Nullable
     String from;
 
-    @Option(names = "--replace", description = "Replace the rows of a reference table. Its queries keep their records.")
-    boolean replace;
-
     @Option(names = "--pace", description = "Replay at event-time speed.")
     boolean pace;
 
@@ -188,10 +185,6 @@ final class IngestCommand implements Callable<Integer> {
                 RejectionLog rejections = rejectionOptions.openIngestLog(
                         paths, messages, badRowsFile, options.mode() != IngestOptions.Mode.FILES);
                 Ingest ingest = new Ingest(client, tableName, options, rejections, messages::println)) {
-            if (replace) {
-                ingest.replaceRows(inputs);
-                return 0;
-            }
             switch (options.mode()) {
                 case FILES, REDIRECTED_FILE -> ingest.sendFiles(inputs);
                 case PIPE -> ingest.sendPipe(null);

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Follows docs/operators/deployment.md with real nodes on loopback. */
+/** Follows docs/deployment.md with real nodes on loopback. */
 @Timeout(300)
 class DeploymentTest {
     @TempDir

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Times each input path into a local cluster, and checks a query over every row. See docs/astronomers/input-files.md. */
+/** Times each input path into a local cluster, and checks a query over every row. See docs/input-files.md. */
 @Timeout(1800)
 @SuppressWarnings("FutureReturnValueIgnored") // The query's result shows a record that Kafka has not taken.
 class InputBenchmark {

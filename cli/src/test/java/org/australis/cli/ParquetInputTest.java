@@ -75,10 +75,7 @@ encode('abc')                                | VARCHAR        | abc
         runTable("(ts TIMESTAMP(6), n INT NOT NULL)", file).assertFailure("line 1, column 'n'", "NOT NULL");
         runTable("(ts TIMESTAMP(0))", file).assertFailure("line 2, column 'ts'", "fractional digits");
         runTable("(ts TIMESTAMP(6), snr DOUBLE)", file).assertFailure("no field for column 'snr'", "'TS', 'n'");
-        runTable(
-                        "(ts TIMESTAMP(6), pairs VARCHAR)",
-                        writeFile("SELECT DATE '2027-01-01' AS ts, MAP {'a': 1} AS pairs", "FORMAT parquet"))
-                .assertFailure("'pairs' is a map");
+        runTable("(ts TIMESTAMP(6), unused VARCHAR)", file).assertFailure("'unused' is a list");
         runTable(TABLE, Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 1000)))
                 .assertFailure("truncated or damaged");
         runTable(TABLE, writeFile(ROWS, "FORMAT parquet, COMPRESSION brotli")).assertFailure("BROTLI is not supported");

@@ -29,12 +29,7 @@ class ReplacedQueryStateTest extends SingleNodeFixture {
                             .skip(1))
                     .map(line -> line.replaceFirst(",.*,", " "))
                     .isEqualTo(List.of("new " + second, "confirmed " + second));
-            runCommand(
-                            "sql",
-                            "-e",
-                            "CREATE OR REPLACE"
-                                    + QUERY.replace("WITH (", "WITH (max_delay = '" + (3001 + second) + "ms', "))
-                    .assertSuccess();
+            runCommand("sql", "-e", "CREATE OR REPLACE" + QUERY).assertSuccess();
         }
         assertThat(subscribeUntil(4.5).assertSuccess().output()).doesNotContain("new");
 

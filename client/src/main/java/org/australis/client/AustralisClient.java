@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.australis.client.admin.AdminClient;
@@ -113,12 +112,6 @@ public final class AustralisClient implements AutoCloseable {
         return loop.call(() -> admin.executeSql(sql)).results();
     }
 
-    /** Creates or changes what differs from the CREATE statements of some files, and drops nothing. A dry run only describes that. */
-    public List<StatementResult> applyDefinitions(SequencedMap<String, String> textsByFileName, boolean isDryRun) {
-        return loop.call(() -> admin.applyDefinitions(textsByFileName, isDryRun))
-                .results();
-    }
-
     public ClusterStatus getStatus() {
         return getStatus("");
     }
@@ -206,11 +199,6 @@ public final class AustralisClient implements AutoCloseable {
     /** Loads the whole content of a reference table. {@link RowBuffer} builds the rows from Java values. */
     public void loadReferenceTable(String table, Batch rows) {
         loop.call(() -> admin.loadReferenceTable(table, rows));
-    }
-
-    /** As {@link #loadReferenceTable}, but replaces other rows. Returns a message, and one with the boundary of each query that reads them. */
-    public List<StatementResult> replaceReferenceTable(String table, Batch rows) {
-        return loop.call(() -> admin.replaceReferenceTable(table, rows, null)).results();
     }
 
     /** Opens a source whose {@code send} blocks while 64 MiB are unacknowledged. */

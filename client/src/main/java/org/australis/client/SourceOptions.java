@@ -48,7 +48,7 @@ public record SourceOptions(
         return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, holeListener, handler, rowAssertion);
     }
 
-    /** Asserts that each segment has all rows of its span, also of one that a restored cluster has lost. See docs/operators/restore.md. */
+    /** Asserts that each segment has all rows of its span, also of one that a restored cluster has lost. See docs/restore.md. */
     public SourceOptions withAllRows() {
         return withRowAssertion(RowAssertion.ALWAYS);
     }

@@ -319,11 +319,7 @@ final class ReplicaLifecycle {
     }
 
     private Finished createFinishedState(StopReason reason) {
-        boolean hasNewProgram = loader.tryReleaseTableRows();
-        if (state instanceof Finished) {
-            return new Finished(
-                    hasNewProgram ? loader.createFinalState(getStableFrontier()) : state.stableState(), reason);
-        }
-        return new Finished(loader.createFinalState(getLoggedFrontier()), reason);
+        return new Finished(
+                state instanceof Finished ? state.stableState() : loader.createFinalState(getLoggedFrontier()), reason);
     }
 }

@@ -14,14 +14,11 @@ final class StateLoader {
     private final DeployedQuery query;
     private final QueryPlan.StageInput step;
     private FragmentProgram program;
-    private boolean holdsTableRows;
 
     StateLoader(DeployedQuery query, FragmentId id) {
         this.query = query;
         step = id.toStep();
-        program = compileProgram(query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
-        holdsTableRows =
-                query.holdsInput() && !query.getEntry().plan().referenceTables().isEmpty();
+        program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
     }
 
     FragmentProgram getProgram() {
@@ -30,17 +27,7 @@ final class StateLoader {
 
     /** Must precede the load of a state that replaces one that has run, since an abandoned step may still use the old program. */
     void replaceProgram() {
-        program = compileProgram(program.identity());
-    }
-
-    /** Once the version holds no input, replaces the program by one without reference rows. Returns whether this call has done so. */
-    boolean tryReleaseTableRows() {
-        if (!holdsTableRows || query.holdsInput()) {
-            return false;
-        }
-        holdsTableRows = false;
-        replaceProgram();
-        return true;
+        program = query.compile(step, program.identity());
     }
 
     /** Returns the state of {@code checkpoint}, or the empty one for null. */
@@ -70,10 +57,6 @@ final class StateLoader {
 
     /** Returns the empty state, with a program of its own. */
     RestoredState createIndependentState() {
-        return new RestoredState(compileProgram(program.identity()), null, program.start());
-    }
-
-    private FragmentProgram compileProgram(MissingInput identity) {
-        return query.holdsInput() ? query.compile(step, identity) : query.compileFinished(step, identity);
+        return new RestoredState(query.compile(step, program.identity()), null, program.start());
     }
 }

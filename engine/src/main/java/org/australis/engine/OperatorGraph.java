@@ -2,7 +2,6 @@ package org.australis.engine;
 
 import java.util.List;
 import java.util.function.Supplier;
-import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.engine.operator.Operator;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param consumersByPort the consumers of each input port of the fragment
  * @param safeStepDuration the result of {@link OutputExpansion#findSafeStepDuration}
  * @param inputColumns the only columns that a scan reads of its table, or null for all
- * @param tableSchema the columns that a scan expects of its table, or null for a stage
  */
 record OperatorGraph(
         List<Vertex> vertices,
@@ -23,8 +21,7 @@ record OperatorGraph(
         long memoryQuotaBytes,
         long safeStepDuration,
         StateGrowth stateGrowth,
-        @Nullable List<Integer> inputColumns,
-        @Nullable Schema tableSchema)
+        @Nullable List<Integer> inputColumns)
         implements PipelineFactory {
     record Vertex(Supplier<Operator> factory, List<Edge> consumers) {}
 

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -131,10 +130,9 @@ final class OperatorPipeline implements Pipeline {
             acquireOperators();
             hasAcceptedRows = true;
 
-            Schema tableSchema = graph.tableSchema();
-            Batch rows = tableSchema == null ? batch : PlannedRows.conformRows(batch, tableSchema);
+            Batch rows = batch;
             if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
-                rows = reader.takeRows(rows);
+                rows = reader.takeRows(batch);
                 checkMemoryQuota();
             }
             deliverBatch(rows, graph.consumersByPort().get(port));
@@ -228,14 +226,13 @@ final class OperatorPipeline implements Pipeline {
                         && (canEmitTable || (needsFork && estimateForkBytes() > limitBytes)));
     }
 
-    /** Returns whether the input of a step with output exceeds a chunk, or any input could fill the quota with state that shorter steps would release in time. */
+    /** Returns whether the input exceeds a chunk, or could fill the quota with state that shorter steps would release in time. */
     private boolean isLargeInput(List<PortBatch> input, long from, long limit) {
         long growthBytes = 0;
         for (PortBatch batch : input) {
             growthBytes += graph.stateGrowth().estimateMaxBytes(batch.rows(), from, limit);
         }
-        return (PortBatch.estimateTotalBytes(input) > chunkBytes
-                        && graph.stateGrowth().canEmitRows(from, limit))
+        return PortBatch.estimateTotalBytes(input) > chunkBytes
                 || estimateStateBytes() + growthBytes > graph.memoryQuotaBytes();
     }
 

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.schema.Schema;
 import org.australis.engine.aggregate.DeferredAggregateOperator;
 import org.australis.engine.aggregate.GroupAggregateOperator;
 import org.australis.engine.aggregate.GroupCondition;
@@ -45,10 +44,7 @@ public final class PipelineCompiler {
     /** The operators that replace the plain ones of some nodes. */
     private final Map<PlanNode, Supplier<Operator>> specializedOperators = new HashMap<>();
 
-    private final boolean isScan;
-
-    private PipelineCompiler(PipelineOptions options, boolean isScan) {
-        this.isScan = isScan;
+    private PipelineCompiler(PipelineOptions options) {
         this.options = options;
     }
 
@@ -58,7 +54,7 @@ public final class PipelineCompiler {
      * @throws AustralisException if an expression is invalid or too large, or a reference table is not in {@code options}
      */
     public static PipelineFactory compile(PlanNode root, PipelineOptions options) {
-        return new PipelineCompiler(options, false).buildGraph(root, null);
+        return new PipelineCompiler(options).buildGraph(root, null);
     }
 
     /**
@@ -67,7 +63,7 @@ public final class PipelineCompiler {
      */
     public static PipelineFactory compileScan(QueryPlan plan, int scanIndex, PipelineOptions options) {
         PlanNode root = plan.scans().get(scanIndex).root();
-        PipelineCompiler compiler = new PipelineCompiler(options, true);
+        PipelineCompiler compiler = new PipelineCompiler(options);
         if (root instanceof PlanNode.TopN topN) {
             TopNPruner pruner = TopNPruner.tryCreate(topN);
             compiler.specializedOperators.put(root, () -> new TopNOperator(topN, pruner));
@@ -83,10 +79,10 @@ public final class PipelineCompiler {
                             : DeferredAggregateOperator.compile(
                                     partial, condition, options.memoryQuotaBytes() / 4, factory));
         }
-        return compiler.buildGraph(root, plan.scans().get(scanIndex).findTableSchema());
+        return compiler.buildGraph(root, ScanSelections.listColumns(root));
     }
 
-    private OperatorGraph buildGraph(PlanNode root, @Nullable Schema tableSchema) {
+    private OperatorGraph buildGraph(PlanNode root, @Nullable List<Integer> inputColumns) {
         markRetainedNodes(root, true);
         compileNode(root).add(OperatorGraph.Edge.OUTPUT);
         return new OperatorGraph(
@@ -95,8 +91,7 @@ public final class PipelineCompiler {
                 options.memoryQuotaBytes(),
                 OutputExpansion.findSafeStepDuration(root),
                 StateGrowth.analyzePlan(root),
-                tableSchema == null ? null : ScanSelections.listColumns(root),
-                tableSchema);
+                inputColumns);
     }
 
     private void markRetainedNodes(PlanNode node, boolean isOutputRetained) {
@@ -143,8 +138,7 @@ public final class PipelineCompiler {
         long queryStart = options.queryStart();
         boolean isOutputRetained = retainedNodes.contains(node);
         return switch (node) {
-            case PlanNode.Calc calc ->
-                CalcOperator.compile(calc, isOutputRetained, isScan && calc.input() instanceof PlanNode.Input);
+            case PlanNode.Calc calc -> CalcOperator.compile(calc, isOutputRetained);
             case PlanNode.Input input -> throw new IllegalArgumentException(input + " has no operator");
             case PlanNode.Union _ -> UnionOperator::new;
             case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart, isOutputRetained);

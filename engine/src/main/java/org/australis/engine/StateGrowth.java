@@ -14,15 +14,8 @@ import org.australis.engine.plan.TimeColumn;
  * @param emissionPeriod a divisor of every result time at which an operator emits a table, or 0 if none has tables
  * @param operatorCount the operators with state, each of which may hold the same input
  * @param columnCount the columns of those operators, with one for the result time of each
- * @param outputPeriod all result times of the output are a multiple of this plus {@code outputDelay}
  */
-record StateGrowth(
-        long tablePeriod,
-        long emissionPeriod,
-        int operatorCount,
-        int columnCount,
-        long outputPeriod,
-        long outputDelay) {
+record StateGrowth(long tablePeriod, long emissionPeriod, int operatorCount, int columnCount) {
     private static final int BYTES_PER_INPUT_BYTE = 8;
 
     /** Each row may be a new group, although a few tables would hold few. */
@@ -36,9 +29,7 @@ record StateGrowth(
                 findTablePeriod(root),
                 findEmissionPeriod(root),
                 Math.max(1, columnCounts.length),
-                IntStream.of(columnCounts).sum(),
-                root instanceof PlanNode.WindowAggregate window ? computeGcd(window.slide(), window.size()) : 1,
-                root instanceof PlanNode.WindowAggregate window ? window.delay() : 0);
+                IntStream.of(columnCounts).sum());
     }
 
     private static IntStream streamColumnCounts(PlanNode node) {
@@ -71,13 +62,6 @@ record StateGrowth(
     /** Returns whether a step from {@code from} to {@code limit} can emit a whole table. */
     boolean canEmitTable(long from, long limit) {
         return emissionPeriod != 0 && Timestamps.add(from, Math.floorMod(-from, emissionPeriod)) < limit;
-    }
-
-    /** Returns false only if a step from {@code from} to {@code limit} has no output, whatever its input. */
-    boolean canEmitRows(long from, long limit) {
-        long offset = Math.floorMod(
-                Math.floorMod(outputDelay, outputPeriod) - Math.floorMod(from, outputPeriod), outputPeriod);
-        return Timestamps.add(from, offset) < limit;
     }
 
     private static long findEmissionPeriod(PlanNode node) {

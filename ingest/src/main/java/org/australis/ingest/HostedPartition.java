@@ -51,15 +51,13 @@ final class HostedPartition implements Member.Listener {
     private final StreamCoordinator coordinator;
     private final CatalogReconciler reconciler;
     private final PauseFiller pauseFiller;
-
+    private final TrimLimit trimLimit;
+    private final RetentionHorizon retentionHorizon;
     private final String directory;
     private final Set<RetainedCopy> trimBlockers = new HashSet<>();
     private ClockSkew clockSkew = ClockSkew.DEFAULT;
     private long clockSkewVersion;
     private long nextMaintenanceNanos;
-    private long retentionNanos;
-    private TrimLimit trimLimit;
-    private RetentionHorizon retentionHorizon;
 
     HostedPartition(
             Endpoint endpoint,
@@ -73,6 +71,9 @@ final class HostedPartition implements Member.Listener {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.directory = directory;
+        String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
+        long retentionNanos =
+                retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
         store = new PartitionStore(
                 endpoint.environment(),
                 directory,
@@ -88,7 +89,8 @@ final class HostedPartition implements Member.Listener {
         coordinator = new StreamCoordinator(member, gateway::isSourceConnected, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
-        applyRetention(table);
+        retentionHorizon = new RetentionHorizon(endpoint.environment().clock(), retentionNanos);
+        trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);
     }
 
     Member getMember() {
@@ -191,24 +193,7 @@ final class HostedPartition implements Member.Listener {
         return clockSkew;
     }
 
-    private static long parseRetention(TableDefinition table) {
-        String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
-        return retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
-    }
-
-    /** Starts the horizon again, as a restart does, which can only delay expiry. */
-    private void applyRetention(TableDefinition table) {
-        retentionNanos = parseRetention(table);
-        retentionHorizon = new RetentionHorizon(endpoint.environment().clock(), retentionNanos);
-        trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);
-    }
-
     private void runMaintenance() {
-        TableEntry table = catalog.getSnapshot()
-                .find(TableEntry.KIND, member.getEntry().id().table());
-        if (table != null && parseRetention(table.definition()) != retentionNanos) {
-            applyRetention(table.definition());
-        }
         gateway.announceCommit(true);
         long expiredBefore = retentionHorizon.advanceHorizon(
                 store.getCommitted().computeCompleteTime(),

@@ -182,10 +182,6 @@ public final class IngestService implements LocalPartitions {
 
     private void learnEntries(CatalogSnapshot snapshot) {
         snapshot.list(PartitionEntry.KIND).forEach(this::learnEntry);
-        partitions.forEach((id, partition) -> partition
-                .getMember()
-                .getStore()
-                .applyTable(snapshot.get(TableEntry.KIND, id.table()).definition()));
     }
 
     private PartitionEntry learnEntry(PartitionEntry entry) {

@@ -12,7 +12,7 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.config.VoterSelector;
 import org.jspecify.annotations.Nullable;
 
-/** The machines of a deployment, as the user lists them for {@code australis init}. See docs/operators/deployment.md. */
+/** The machines of a deployment, as the user lists them for {@code australis init}. See docs/deployment.md. */
 public record Inventory(
         @Nullable List<Machine> nodes, @Nullable List<String> catalogVoters) {
     private static final int DEFAULT_PORT = 7400;

@@ -322,11 +322,7 @@ class HttpApiTest {
         String definition = " QUERY " + name + " AS SELECT ts FROM " + name;
         post("/v1/sql", "CREATE TABLE " + name + " (ts TIMESTAMP(6) NOT NULL); CREATE" + definition);
         String earlierPath = fetchVersionedSqlPath();
-        assertThat(post(
-                                "/v1/sql",
-                                creationPrefix.formatted(name) + definition
-                                        + " WHERE ts > TIMESTAMP '2000-01-01 00:00:00'")
-                        .statusCode())
+        assertThat(post("/v1/sql", creationPrefix.formatted(name) + definition).statusCode())
                 .isEqualTo(200);
         String delayedSql = delayedFormat.formatted(name);
 
@@ -334,28 +330,6 @@ class HttpApiTest {
         assertThat(post("/v1/sql", delayedSql).body()).contains("conflict", "add the parameter catalog_version");
 
         assertThat(post(fetchVersionedSqlPath(), delayedSql).body()).contains("dropped query " + name);
-    }
-
-    @Test
-    void delayedReplacementDoesNotOverrideAnUnchangedOne() throws Exception {
-        String statement = "CREATE OR REPLACE QUERY repeated AS SELECT ts FROM repeated";
-        post("/v1/sql", "CREATE TABLE repeated (ts TIMESTAMP(6) NOT NULL); " + statement);
-        String earlierPath = fetchVersionedSqlPath();
-        assertThat(post(earlierPath, statement).body()).contains("is unchanged");
-
-        assertThat(post(earlierPath, statement + " WHERE FALSE").body()).contains("has changed since catalog_version");
-    }
-
-    @Test
-    void delayedRowsDoNotReplaceLaterOnes() throws Exception {
-        post("/v1/sql", "CREATE REFERENCE TABLE catalogue (id INT)");
-        String body = "{\"rows\": [{\"id\": %d}]}";
-        String path = "/v1/tables/catalogue/rows?replace=true";
-        String versionedPath = fetchVersionedSqlPath().replace("/v1/sql?", path + "&");
-        assertThat(post(versionedPath, body.formatted(2)).statusCode()).isEqualTo(200);
-
-        assertThat(post(versionedPath, body.formatted(1)).body()).contains("has changed since catalog_version");
-        assertThat(post(path, body.formatted(1)).body()).contains("needs the parameter catalog_version");
     }
 
     @Test

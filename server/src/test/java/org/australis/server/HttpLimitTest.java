@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A node with a heap of 256 MiB commits a request at a limit of docs/reference/http.md, and refuses one that exceeds it by 1. */
+/** A node with a heap of 256 MiB commits a request at a limit of docs/http.md, and refuses one that exceeds it by 1. */
 @Timeout(180)
 class HttpLimitTest {
     private static NodeProcess node;

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A node with a heap of 256 MiB runs a query at a limit of docs/reference/sql.md, live and in a replay, and refuses one that exceeds it by 1. */
+/** A node with a heap of 256 MiB runs a query at a limit of docs/sql.md, live and in a replay, and refuses one that exceeds it by 1. */
 @Timeout(180)
 class QueryLimitTest {
     private static NodeProcess node;

@@ -24,7 +24,7 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The rules of docs/internals/lane-protocol.md that keep the history of tentative output, and that end its work. */
+/** The rules of docs/lane-protocol.md that keep the history of tentative output, and that end its work. */
 class LaneTreeTest {
     private static final Topology TOPOLOGY = new Topology(3, 6, 1);
     private static final int SILENT_SITE = 1;

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.Column;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -39,7 +38,6 @@ import org.australis.sql.logical.Lists;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs queries that differ in their constants on the same batches. {@code australis.sql.sharingSeedCount} configures a longer run. */
 class SharedScanTest {
@@ -137,32 +135,6 @@ class SharedScanTest {
                 }
             }
         }
-    }
-
-    /** Many keys and rare extremes make the scans read each other's candidate rows, and selective filters make them join selections. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
-    void scansOfManyKeysMatchUnsharedScans(int seed) {
-        SplittableRandom random = new SplittableRandom(seed);
-        List<String> selects = Stream.generate(() -> expandChoices(
-                        "SELECT window_end, k, COUNT(*), COUNT(DISTINCT site), SUM(x)" + TUMBLE
-                                + " WHERE {beam < {2|4}|beam > 0|site <> 1|TRUE|x > 9.7} " + GROUP_BY
-                                + "k HAVING {MAX(x) > {9|9.9|9.95|9.99}|MIN(x) < 0.02|MAX(x) > 9.98 OR MIN(x) < 0.01}",
-                        random))
-                .limit(2 * QUERY_COUNT)
-                .toList();
-        Column[] columns = MANY_ROWS.columns().clone();
-        columns[3] = new Column.Ints(random.ints(MANY_ROWS.rowCount(), 0, 3000).toArray(), null);
-        columns[4] =
-                new Column.Doubles(random.doubles(MANY_ROWS.rowCount(), 0, 10).toArray(), null);
-
-        List<Batch> results = verifySharedRuns(
-                selects,
-                Lists.map(selects, TestTables::planQuery),
-                new Batch(MANY_ROWS.rowCount(), MANY_ROWS.times(), columns),
-                random);
-
-        assertThat(results).filteredOn(result -> !result.isEmpty()).hasSizeGreaterThan(QUERY_COUNT);
     }
 
     @Test

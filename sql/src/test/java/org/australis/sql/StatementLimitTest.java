@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A statement at a limit of docs/reference/sql.md gives the exact result, and one that exceeds it by 1 is refused. */
+/** A statement at a limit of docs/sql.md gives the exact result, and one that exceeds it by 1 is refused. */
 class StatementLimitTest {
     static Stream<Arguments> listScriptLimits() {
         return Stream.of(

@@ -3,7 +3,7 @@ package org.australis.sql;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The forms in "Not supported" of docs/reference/sql.md. */
+/** The forms in "Not supported" of docs/sql.md. */
 class UnsupportedSqlTest {
     /** The notation is that of {@link QueryErrorTest}. The expected text is the suggested rewrite. */
     @ParameterizedTest

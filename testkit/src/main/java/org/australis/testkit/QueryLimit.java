@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A limit of docs/reference/sql.md, with a query for each size.
+ * A limit of docs/sql.md, with a query for each size.
  *
  * @param expectedSum of the result's first column, if table {@code t} has the rows {@code (ts, k, id, x, name) = (n, 0, n, 0, 'x')} for n = 1, 2
  */

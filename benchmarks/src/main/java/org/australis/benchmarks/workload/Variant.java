@@ -10,7 +10,7 @@ public record Variant(Shape shape, int durationMillis, double minSnr) {
     /** The slide of query B. */
     public static final int SLIDE_MILLIS = 1000;
 
-    /** The queries; docs/internals/peers.md describes them. */
+    /** The queries; docs/peers.md describes them. */
     public enum Shape {
         A,
         B,

@@ -3,7 +3,6 @@ package org.australis.catalog.metadata;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
@@ -245,25 +244,13 @@ public record QueryEntry(
         return stages.get(stage).replicasByPartition().get(partition);
     }
 
-    /** Returns the replicas of a fragment that have an unfinished change of {@code kind}. */
-    public List<String> listChangingReplicas(int stage, int partition, ReplicaChange.Kind kind) {
-        return stages.get(stage).changes().stream()
-                .filter(change -> change.partition() == partition && change.kind() == kind)
-                .map(ReplicaChange::node)
-                .toList();
-    }
-
     /** Returns this query with other replicas for one fragment. */
     public QueryEntry replaceReplicas(int stage, int partition, List<String> replicas) {
         List<List<String>> replicasByPartition =
                 new ArrayList<>(stages.get(stage).replicasByPartition());
         replicasByPartition.set(partition, replicas);
-        return withStage(stage, stages.get(stage).withReplicas(replicasByPartition));
-    }
-
-    public QueryEntry withStage(int stage, StageAssignment assignment) {
         List<StageAssignment> nextStages = new ArrayList<>(stages);
-        nextStages.set(stage, assignment);
+        nextStages.set(stage, stages.get(stage).withReplicas(replicasByPartition));
         return new QueryEntry(
                 id,
                 name,
@@ -302,21 +289,12 @@ public record QueryEntry(
     public record StageAssignment(
             long deadlineNanos,
             List<List<String>> replicasByPartition,
-            @Nullable List<String> formerNodes,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReplicaChange> changes) {
-        public StageAssignment {
-            changes = Objects.requireNonNullElse(changes, List.of());
-        }
-
+            @Nullable List<String> formerNodes) {
         public StageAssignment(long deadlineNanos, List<List<String>> replicasByPartition) {
-            this(deadlineNanos, replicasByPartition, List.of(), List.of());
+            this(deadlineNanos, replicasByPartition, List.of());
         }
 
-        public StageAssignment withChanges(long nextDeadlineNanos, List<ReplicaChange> nextChanges) {
-            return new StageAssignment(nextDeadlineNanos, replicasByPartition, formerNodes, nextChanges);
-        }
-
-        public StageAssignment withReplicas(List<List<String>> nextReplicasByPartition) {
+        StageAssignment withReplicas(List<List<String>> nextReplicasByPartition) {
             return new StageAssignment(
                     deadlineNanos,
                     nextReplicasByPartition,
@@ -326,12 +304,7 @@ public record QueryEntry(
                                             formerNodes.stream(),
                                             replicasByPartition.stream().flatMap(List::stream))
                                     .distinct()
-                                    .toList(),
-                    changes.stream()
-                            .filter(change -> nextReplicasByPartition
-                                    .get(change.partition())
-                                    .contains(change.node()))
-                            .toList());
+                                    .toList());
         }
     }
 }

@@ -15,7 +15,7 @@ import org.australis.engine.plan.QueryPlan;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The streams that a query reads. They are a function of the catalog alone; see docs/internals/ingest.md#streams.
+ * The streams that a query reads. They are a function of the catalog alone; see docs/ingest.md#streams.
  *
  * @param scans parallel to the scans of the plan
  */

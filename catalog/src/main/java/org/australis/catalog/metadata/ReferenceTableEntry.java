@@ -2,7 +2,7 @@ package org.australis.catalog.metadata;
 
 import org.australis.catalog.CatalogKind;
 
-/** One version of the rows of a reference table in the form of {@code BatchCodec}, stored under {@link ReferenceVersionEntry#formatRowsName}. */
+/** The rows of a loaded reference table in the form of {@code BatchCodec}, stored under the table's name. */
 public record ReferenceTableEntry(String table, byte[] batch) {
     public static final CatalogKind<ReferenceTableEntry> KIND =
             new CatalogKind<>("reference", ReferenceTableEntry.class);

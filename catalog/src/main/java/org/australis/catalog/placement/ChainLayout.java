@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.australis.catalog.metadata.QueryEntry.StageAssignment;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.config.ClusterConfig.Node;
 import org.australis.engine.plan.Placement;
@@ -40,10 +39,6 @@ final class ChainLayout {
     private final Set<String> unreachableNodes;
     private final QueryPlan plan;
     private final Placement placement;
-
-    /** The nodes of a query that is placed again, or an empty list. */
-    private final List<StageAssignment> currentStages;
-
     private final List<Chain> chains = new ArrayList<>();
     private final Map<String, Double> addedLoadsByNode = new HashMap<>();
     private final List<List<List<String>>> replicasByStage = new ArrayList<>();
@@ -61,8 +56,7 @@ final class ChainLayout {
             NodeConnections connections,
             Set<String> unreachableNodes,
             QueryPlan plan,
-            Placement placement,
-            List<StageAssignment> currentStages) {
+            Placement placement) {
         this.config = config;
         this.topology = topology;
         this.loads = loads;
@@ -70,7 +64,6 @@ final class ChainLayout {
         this.unreachableNodes = unreachableNodes;
         this.plan = plan;
         this.placement = placement;
-        this.currentStages = currentStages;
     }
 
     /**
@@ -102,7 +95,6 @@ final class ChainLayout {
                             chain,
                             replicas,
                             peers,
-                            findCurrentNode(replicasByStage.size(), partition, chain.homeRegion),
                             findGroupNode(replicasByStage.size(), partition, replicas.size()));
                     replicas.add(node);
                     chain.nodes.add(node.name());
@@ -122,13 +114,10 @@ final class ChainLayout {
         Candidates<String> regions = new Candidates<>(topology.listRegions())
                 .preferMatching(region -> !config.listNodeNames(region).isEmpty());
         if (chains.isEmpty()) {
-            regions.preferMatching(this::hasReachableNode)
-                    .preferMatching(this::hasCurrentChain)
-                    .preferMatching(inputRegions::contains);
+            regions.preferMatching(this::hasReachableNode).preferMatching(inputRegions::contains);
         } else {
             regions.preferLowest(region -> Collections.frequency(homeRegions, region))
-                    .preferMatching(this::hasReachableNode)
-                    .preferMatching(this::hasCurrentChain);
+                    .preferMatching(this::hasReachableNode);
             if (farApart) {
                 regions.preferFarthest(region -> getMinRoundTripNanos(region, homeRegions));
             } else {
@@ -141,23 +130,6 @@ final class ChainLayout {
                         .anyMatch(node -> loads.getHeads().canStartGroup(node, plan)))
                 .preferLowest(this::estimateRegionLoad)
                 .getFirst();
-    }
-
-    private boolean hasCurrentChain(String homeRegion) {
-        return !findCurrentNode(0, 0, homeRegion).isEmpty();
-    }
-
-    /** Returns a node of the current chain whose first fragment is in {@code homeRegion}, or an empty string. */
-    private String findCurrentNode(int stage, int partition, String homeRegion) {
-        if (currentStages.isEmpty()) {
-            return "";
-        }
-        int chainIndex = currentStages.getFirst().replicasByPartition().getFirst().stream()
-                .map(config::findRegion)
-                .toList()
-                .indexOf(homeRegion);
-        List<String> replicas = currentStages.get(stage).replicasByPartition().get(partition);
-        return chainIndex >= 0 && chainIndex < replicas.size() ? replicas.get(chainIndex) : "";
     }
 
     private boolean hasGroupOfNextChain(String node) {
@@ -180,12 +152,7 @@ final class ChainLayout {
     }
 
     private Node selectNode(
-            QueryPlan.Stage stage,
-            Chain chain,
-            List<Node> replicas,
-            Set<String> peers,
-            String currentNode,
-            String groupNode) {
+            QueryPlan.Stage stage, Chain chain, List<Node> replicas, Set<String> peers, String groupNode) {
         List<String> replicaRegions = replicas.stream().map(Node::region).toList();
         Candidates<Node> nodes = new Candidates<>(config.nodes())
                 .preferMatching(node -> !replicas.contains(node))
@@ -196,7 +163,6 @@ final class ChainLayout {
         if (chains.indexOf(chain) < namedChainCount) {
             nodes.preferMatching(node -> node.region().equals(chain.homeRegion));
         }
-        nodes.preferMatching(node -> node.name().equals(currentNode));
         if (placement == Placement.SCATTERED) {
             Set<String> producerRegions = listProducerRegions(stage, chains.indexOf(chain));
             nodes.preferMatching(node -> !producerRegions.contains(node.region()));

@@ -18,15 +18,13 @@ import org.australis.protocol.feed.FeedState;
  * Decides whether a replica can be evicted without losing output or state. The others may have empty or outdated disks, so
  * agreement among those that answer proves nothing about one that does not. See journal/bugs/N112-eviction-proof.md.
  *
- * @param replicas the replicas that are compared
  * @param newNode the replica that the fragment's replacement has added
- * @param statuses those of the {@code replicas} that answer
+ * @param statuses those of the fragment's replicas that answer
  * @param previousStatuses the same one round ago
  */
 record EvictionChecker(
         CatalogSnapshot snapshot,
         PlacedFragment fragment,
-        List<String> replicas,
         String newNode,
         List<FragmentStatus> statuses,
         List<FragmentStatus> previousStatuses) {
@@ -53,11 +51,10 @@ record EvictionChecker(
                             || needsNoOtherCopy(node, start, keptCheckpoint)
                             || (isReadingAllInput(statuses, isKept) && isReadingAllInput(previousStatuses, isKept)));
         }
-        // A fragment that has had no input writes no checkpoint, and would keep a node draining or leaving for ever.
-        return (!fragment.listReplicas().stream().allMatch(replica -> NodeEntry.isActive(snapshot, replica))
-                        || !Relocation.listChanges(snapshot, fragment).isEmpty())
+        // A fragment that has had no input writes no checkpoint, and would keep a node draining for ever.
+        return !fragment.listReplicas().stream().allMatch(replica -> NodeEntry.isActive(snapshot, replica))
                 && statuses.stream().allMatch(status -> status.stableFrontier() <= start)
-                && replicas.stream()
+                && fragment.listReplicas().stream()
                         .allMatch(replica -> hasStatus(statuses, replica)
                                 || (replica.equals(node) && needsNoOtherCopy(node, start, start)));
     }

@@ -46,26 +46,7 @@ public final class QueryPlacer {
      * @throws AustralisException if an option names an unknown region, or the bound cannot be met
      */
     public Assignment placeQuery(QueryPlan plan, PlacementOptions options, List<ScanStreams> inputs) {
-        return placeQuery(plan, options, inputs, List.of());
-    }
-
-    /** Places a query again, and keeps the chains of {@code currentStages} that {@code requestedOptions} allow. */
-    public Assignment placeQuery(
-            QueryPlan plan,
-            PlacementOptions requestedOptions,
-            List<ScanStreams> inputs,
-            List<StageAssignment> currentStages) {
         List<String> allRegions = topology.listRegions();
-        PlacementOptions options = requestedOptions.regions().equals(PlacementOptions.ALL_REGIONS)
-                ? new PlacementOptions(
-                        requestedOptions.maxDelayNanos(),
-                        requestedOptions.replicaCount(),
-                        allRegions.stream()
-                                .filter(region ->
-                                        !activeConfig.listNodeNames(region).isEmpty())
-                                .toList(),
-                        requestedOptions.placement())
-                : requestedOptions;
         for (String region : options.regions()) {
             if (!allRegions.contains(region)) {
                 throw AustralisException.invalid(
@@ -78,12 +59,12 @@ public final class QueryPlacer {
                 .distinct()
                 .toList();
         List<List<String>> nodesByScan = NodeConnections.listScanNodes(plan, inputs);
-        Layout layout = createLayout(plan, options, inputs, inputRegions, nodesByScan, currentStages, true);
+        Layout layout = createLayout(plan, options, inputs, inputRegions, nodesByScan, true);
         boolean regional = !inputRegions.isEmpty() && 2 * inputRegions.size() < allRegions.size();
         if (regional
                 && (isTight(maxDelayNanos, inputRegions)
                         || layout.budget().getSmallestMaxDelayNanos() > maxDelayNanos)) {
-            layout = createLayout(plan, options, inputs, inputRegions, nodesByScan, currentStages, false);
+            layout = createLayout(plan, options, inputs, inputRegions, nodesByScan, false);
         }
         DelayBudget budget = layout.budget();
         if (budget.getSmallestMaxDelayNanos() > maxDelayNanos) {
@@ -116,17 +97,9 @@ public final class QueryPlacer {
             List<ScanStreams> inputs,
             List<String> inputRegions,
             List<List<String>> nodesByScan,
-            List<StageAssignment> currentStages,
             boolean farApart) {
         List<List<List<String>>> replicasByStage = new ChainLayout(
-                        activeConfig,
-                        topology,
-                        loads,
-                        connections,
-                        unreachableNodes,
-                        plan,
-                        options.placement(),
-                        currentStages)
+                        activeConfig, topology, loads, connections, unreachableNodes, plan, options.placement())
                 .assignNodes(options, inputRegions, nodesByScan, farApart);
         List<List<String>> regionsByStage = replicasByStage.stream()
                 .map(partitions -> partitions.stream()

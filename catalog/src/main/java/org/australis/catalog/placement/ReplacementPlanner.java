@@ -16,7 +16,6 @@ import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReplacementEntry;
-import org.australis.catalog.metadata.ReplicaChange;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.jspecify.annotations.Nullable;
@@ -72,12 +71,7 @@ final class ReplacementPlanner {
             boolean isDraining = !NodeEntry.isActive(snapshot, node);
             for (PlacedFragment fragment : PlacedFragment.listFragments(snapshot)) {
                 startReplacement(
-                        Objects.requireNonNull(findQuery(fragment.query().name())),
-                        fragment.stage(),
-                        fragment.partition(),
-                        node,
-                        nodes.reachable(),
-                        isDraining);
+                        fragment.query(), fragment.stage(), fragment.partition(), node, nodes.reachable(), isDraining);
             }
         }
     }
@@ -144,7 +138,6 @@ final class ReplacementPlanner {
             EvictionChecker checker = new EvictionChecker(
                     snapshot,
                     fragment,
-                    fragment.listReplicas(),
                     entry.newNode(),
                     statuses.stream().filter(fragment::matchesStatus).toList(),
                     previousStatuses.stream().filter(fragment::matchesStatus).toList());
@@ -163,44 +156,6 @@ final class ReplacementPlanner {
         transaction.delete(ReplacementEntry.KIND, entry.toName());
     }
 
-    /** Returns the changing fragments of the queries that have a joining or leaving replica on a watched node. */
-    List<PlacedFragment> listChangingFragments() {
-        return PlacedFragment.listFragments(snapshot).stream()
-                .filter(fragment -> !listWatchedChanges(fragment).isEmpty())
-                .toList();
-    }
-
-    /** Finishes the changes of a {@link Relocation} for which it is time. A replacement in the fragment finishes first. */
-    void advanceChanges(PlacedFragment fragment, List<FragmentStatus> statuses, List<FragmentStatus> previousStatuses) {
-        String name = fragment.query().name();
-        if (snapshot.getEntryVersion(
-                        ReplacementEntry.KIND,
-                        ReplacementEntry.formatName(fragment.query().id(), fragment.stage(), fragment.partition()))
-                != 0) {
-            return;
-        }
-        for (ReplicaChange change : listWatchedChanges(fragment)) {
-            boolean isKnown = nodes.lost().contains(change.node())
-                    || statuses.stream().anyMatch(status -> status.node().equals(change.node()));
-            if (isKnown
-                    && Relocation.canFinishChange(
-                            snapshot, fragment, change, nodes.lost(), statuses, previousStatuses)) {
-                changedQueries.put(
-                        name,
-                        Relocation.finishChange(Objects.requireNonNull(findQuery(name)), fragment.stage(), change));
-            }
-        }
-    }
-
-    /** Any monitor of a changing replica finishes the changes of all that answer, since concurrent transactions on one query conflict. */
-    private List<ReplicaChange> listWatchedChanges(PlacedFragment fragment) {
-        return fragment.query().stages().stream()
-                        .flatMap(stage -> stage.changes().stream())
-                        .anyMatch(change -> nodes.watched().contains(change.node()))
-                ? Relocation.listChanges(snapshot, fragment)
-                : List.of();
-    }
-
     /** Returns the changes, or null if there are none. */
     @Nullable
     Transaction createTransaction() {
@@ -211,14 +166,12 @@ final class ReplacementPlanner {
         return transaction.expectedVersions().isEmpty() ? null : transaction;
     }
 
-    /** Returns false if {@code oldNode} is not a replica, is leaving or is the only one and lost, or if the fragment has another replacement. */
+    /** Returns false if {@code oldNode} is not a replica or is the only one and lost, or if the fragment has another replacement. */
     private boolean startReplacement(
             QueryEntry query, int stage, int partition, String oldNode, List<String> reachableNodes, boolean move) {
         List<String> replicas = new ArrayList<>(query.listReplicas(stage, partition));
         String name = ReplacementEntry.formatName(query.id(), stage, partition);
-        if (!replicas.contains(oldNode)
-                || Relocation.listChanges(snapshot, new PlacedFragment(query, stage, partition))
-                        .contains(new ReplicaChange(partition, oldNode, ReplicaChange.Kind.LEAVING))) {
+        if (!replicas.contains(oldNode)) {
             return false;
         }
         List<String> candidates = reachableNodes.stream()

@@ -141,16 +141,12 @@ public final class ReplicaReplacer {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         ReplacementPlanner planner = new ReplacementPlanner(endpoint.config(), snapshot, nodes);
         List<ReplacementEntry> replacements = ReplacementPlanner.listReplacements(snapshot, nodes.watched());
-        List<PlacedFragment> changingFragments = planner.listChangingFragments();
-        return fetchStatuses(Stream.concat(
-                                replacements.stream().map(planner::listReplicas),
-                                changingFragments.stream().map(PlacedFragment::listReplicas))
-                        .flatMap(List::stream)
+        return fetchStatuses(replacements.stream()
+                        .flatMap(entry -> planner.listReplicas(entry).stream())
                         .distinct()
                         .toList())
                 .thenCompose(statuses -> {
                     replacements.forEach(entry -> planner.advanceReplacement(entry, statuses, previousStatuses));
-                    changingFragments.forEach(fragment -> planner.advanceChanges(fragment, statuses, previousStatuses));
                     previousStatuses = statuses;
                     planner.startReplacements();
                     planner.startFailureReplacements();

@@ -1,2 +1,2 @@
-/** Tokens in the catalog, and the authorization that depends on the catalog. See docs/operators/security.md. */
+/** Tokens in the catalog, and the authorization that depends on the catalog. See docs/security.md. */
 package org.australis.catalog.security;

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
@@ -65,40 +63,14 @@ public final class AdminClient {
 
     /** See {@link AdminMethods.SqlRequest} for {@code knownVersions}. */
     public CompletableFuture<SqlResponse> executeSql(String sql, AdminMethods.@Nullable KnownVersions knownVersions) {
-        return sendScript(requestId -> new AdminMethods.SqlRequest(requestId, sql, tokenHash, knownVersions));
-    }
-
-    /** Creates or changes what differs from the CREATE statements of some files. It may be repeated after any error. */
-    public CompletableFuture<SqlResponse> applyDefinitions(
-            SequencedMap<String, String> textsByFileName, boolean isDryRun) {
-        String sql = String.join("", textsByFileName.values());
-        AdminMethods.ApplyOptions options = new AdminMethods.ApplyOptions(
-                textsByFileName.entrySet().stream()
-                        .map(file -> new AdminMethods.SourceFile(
-                                file.getKey(), file.getValue().length()))
-                        .toList(),
-                isDryRun);
-        return sendScript(requestId -> new AdminMethods.SqlRequest(requestId, sql, tokenHash, null, options));
-    }
-
-    private CompletableFuture<SqlResponse> sendScript(LongFunction<AdminMethods.SqlRequest> requestFactory) {
         return selectNode()
-                .thenCompose(node ->
-                        RemoteScript.execute(endpoint, node, AdminMethods.EXECUTE_SQL, requestFactory, upstreamCheck));
+                .thenCompose(node -> RemoteScript.execute(
+                        endpoint, node, AdminMethods.EXECUTE_SQL, sql, tokenHash, knownVersions, upstreamCheck));
     }
 
     /** Loads a reference table. Loading the same rows again succeeds, so the caller may retry after UNAVAILABLE. */
     public CompletableFuture<SqlResponse> loadReferenceTable(String table, Batch rows) {
-        return sendRows(new ReferenceRows(table, BatchCodec.encode(rows), tokenHash, false, null));
-    }
-
-    /** As {@link #loadReferenceTable}, but replaces other rows. A further result names the boundary of each query that reads them. */
-    public CompletableFuture<SqlResponse> replaceReferenceTable(
-            String table, Batch rows, @Nullable Long knownCatalogVersion) {
-        return sendRows(new ReferenceRows(table, BatchCodec.encode(rows), tokenHash, true, knownCatalogVersion));
-    }
-
-    private CompletableFuture<SqlResponse> sendRows(ReferenceRows request) {
+        ReferenceRows request = new ReferenceRows(table, BatchCodec.encode(rows), tokenHash);
         return selectNode()
                 .thenCompose(node -> endpoint.rpc()
                         .call(node, AdminMethods.LOAD_REFERENCE_TABLE, request, LOAD_TIMEOUT_NANOS, upstreamCheck));

@@ -23,7 +23,6 @@ import org.australis.connectors.listen.SocketListener;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
-import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
@@ -66,21 +65,6 @@ public final class Ingest implements Closeable {
         } else {
             sendFeed(ReaderFeed.createFactory(options, inputs, null, ReadState.START));
         }
-    }
-
-    /** Replaces the rows of a reference table. Input without a row is refused, since a failed download or producer leaves that. */
-    public void replaceRows(List<Input> inputs) throws IOException, InterruptedException {
-        if (!connectTable().reference()) {
-            throw AustralisException.invalid(
-                    "--replace needs a reference table, but '" + table + "' is a table of streams");
-        }
-        Batch rows = readReferenceRows(inputs);
-        if (rows.isEmpty()) {
-            throw AustralisException.invalid("the input has no row, so '" + table + "' keeps its rows");
-        }
-        List<StatementResult> results = getContext().target().replaceReferenceTable(rows);
-        messages.accept("loaded " + rows.rowCount() + " rows");
-        results.stream().skip(1).forEach(result -> messages.accept(result.message()));
     }
 
     /** Sends a feed that stores its own position. {@code inputKey} identifies it on this machine. */
@@ -294,7 +278,7 @@ public final class Ingest implements Closeable {
         if (target.getTable().reference() && !isOneLoad) {
             throw AustralisException.invalid(
                     "'" + table
-                            + "' is a reference table, which is loaded as a whole and takes neither --stream nor --follow, --listen or --topic");
+                            + "' is a reference table, which is loaded once and takes neither --stream nor --follow, --listen or --topic");
         }
         StateFiles stateFiles = new StateFiles(options, table, String.valueOf(target.getCreationTime()));
         SpoolRegistry registry = new SpoolRegistry(stateFiles, options.spoolRoot(), table);
@@ -322,17 +306,14 @@ public final class Ingest implements Closeable {
     }
 
     private void loadReferenceTable(List<Input> inputs) throws InterruptedException {
-        Batch rows = readReferenceRows(inputs);
-        getContext().target().loadReferenceTable(rows);
-        messages.accept("loaded " + rows.rowCount() + " rows");
-    }
-
-    private Batch readReferenceRows(List<Input> inputs) throws InterruptedException {
-        TableDefinition definition = getContext().target().getTable();
+        IngestTarget target = getContext().target();
+        TableDefinition definition = target.getTable();
         InputLayout layout = InputLayout.fromOptions(definition, options.layoutOptions());
         try (InputReader reader =
                 new InputReader(definition, layout, inputs, _ -> StreamAssigner.createEmpty(definition))) {
-            return reader.readReferenceRows(rejections);
+            Batch rows = reader.readReferenceRows(rejections);
+            target.loadReferenceTable(rows);
+            messages.accept("loaded " + rows.rowCount() + " rows");
         }
     }
 }

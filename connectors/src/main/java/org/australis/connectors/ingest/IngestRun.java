@@ -76,10 +76,7 @@ final class IngestRun implements AutoCloseable {
         recovery = new SpoolRecovery(context, directory, progress);
         acknowledged = new AcknowledgedBoundary(recovery.boundaryFile);
         continuity = new Continuity(options.mode(), options.continuity(), cursor);
-        heldRows = new HeldRows(
-                context.target().getTable(),
-                continuity,
-                rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
+        heldRows = new HeldRows(continuity, rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
         cutter = new SegmentCutter(table, continuity, options.continuity().skipsCommittedSpans(), options.mode());
         acquirer = new StreamAcquirer(context, options, recovery, cutter, heldRows, continuity, captureRecovery);
         spool = new RunSpool(context, options, directory, cursor, continuity, progress, recovery::reportHole);

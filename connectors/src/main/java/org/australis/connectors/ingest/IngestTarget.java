@@ -22,7 +22,6 @@ import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
-import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
@@ -181,10 +180,6 @@ final class IngestTarget {
             client.loadReferenceTable(getTable().name(), rows);
             return rows;
         });
-    }
-
-    List<StatementResult> replaceReferenceTable(Batch rows) throws InterruptedException {
-        return retryCall(() -> client.replaceReferenceTable(getTable().name(), rows));
     }
 
     Source openSource(SourceOptions options) {

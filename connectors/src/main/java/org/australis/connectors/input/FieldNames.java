@@ -1,5 +1,6 @@
 package org.australis.connectors.input;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
+import org.australis.sql.syntax.SqlText;
+import org.australis.sql.syntax.Token;
+import org.australis.sql.syntax.TokenCursor;
 
 /** The names of the fields of an input. A name matches whatever its letter case, with spaces or hyphens for underscores. */
 final class FieldNames {
@@ -68,20 +72,9 @@ final class FieldNames {
         return repeatedNames.contains(normalizeName(name));
     }
 
-    /** Returns the columns that get their value from the stream, and those that ALTER TABLE has added. */
-    static List<String> listOptionalColumns(TableDefinition table) {
-        return IntStream.concat(
-                        IntStream.of(table.streamColumn(), table.siteColumn()),
-                        IntStream.range(
-                                table.countInitialColumns(), table.schema().size()))
-                .filter(column -> column >= 0)
-                .mapToObj(column -> table.schema().getField(column).name())
-                .toList();
-    }
-
-    /** Returns the columns that have neither a field nor an assignment, and are not {@linkplain #listOptionalColumns optional}. */
+    /** Returns the columns that have neither a field nor an assignment, and do not get their value from the stream. */
     List<String> listMissingColumns(TableDefinition table, InputLayout layout) {
-        return IntStream.range(0, table.countInitialColumns())
+        return IntStream.range(0, table.schema().size())
                 .filter(column -> column != table.streamColumn() && column != table.siteColumn())
                 .mapToObj(column -> table.schema().getField(column).name())
                 .filter(name -> !layout.isAssigned(name) && findIndex(name) < 0)
@@ -116,11 +109,22 @@ final class FieldNames {
         return names.stream().filter(name -> referenced.findIndex(name) >= 0).toList();
     }
 
+    /** A path such as {@code candidate.ra} is one identifier. Keywords and function names are listed too. */
     private static List<String> listIdentifiers(InputLayout layout) {
-        return layout.assignments().values().stream()
-                .flatMap(expression -> FieldPath.listPaths(expression).stream())
-                .flatMap(path -> path.listSources().keySet().stream())
-                .toList();
+        List<String> identifiers = new ArrayList<>();
+        for (SqlText expression : layout.assignments().values()) {
+            for (TokenCursor cursor = new TokenCursor(expression); !cursor.isAtEnd(); ) {
+                Token token = cursor.readToken();
+                if (token.isIdentifier()) {
+                    StringBuilder path = new StringBuilder(token.text());
+                    while (cursor.acceptTokens(".")) {
+                        path.append('.').append(cursor.readToken().text());
+                    }
+                    identifiers.add(path.toString());
+                }
+            }
+        }
+        return identifiers;
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class HeaderReader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
     private static final int MAX_LOOKAHEAD_LINE_COUNT = 2000;
+    private static final String AVRO_MAGIC = "Obj\1";
 
     private final Input input;
     private final TableDefinition table;
@@ -58,10 +59,17 @@ final class HeaderReader {
             if (mayContinueInput && !layout.isComment(text) && trySkipLineBeforeObject(line, lines)) {
                 continue;
             }
-            String binaryCause = BinaryFormats.describeFormat(line.text());
-            if (binaryCause != null || text.indexOf('\0') >= 0) {
+            if (text.startsWith(AVRO_MAGIC)) {
                 throw input.createError(
-                        line.lineNumber(), binaryCause != null ? binaryCause : line.describeEncodingError(input));
+                        line.lineNumber(),
+                        "the file is Avro, which is not supported; convert it to JSON Lines or Parquet");
+            }
+            if (text.indexOf('\0') >= 0) {
+                throw input.createError(
+                        line.lineNumber(),
+                        text.startsWith(ParquetInput.MAGIC)
+                                ? "Parquet can be read only from a complete, regular file"
+                                : line.describeEncodingError());
             }
             if (text.equals("{") && input.framing() == Input.Framing.SOCKET) {
                 rejectTitleLines();
@@ -71,8 +79,7 @@ final class HeaderReader {
                     && text.startsWith("{")
                     && titleLines.stream().noneMatch(HeaderReader::mayBeJson)) {
                 TextRecord object = lines.readIndentedObjectsFrom(line);
-                String cause =
-                        layout.assignments().isEmpty() ? null : JsonLinesFormat.describeMalformedObject(input, object);
+                String cause = layout.assignments().isEmpty() ? null : JsonLinesFormat.describeMalformedObject(object);
                 if (cause != null) {
                     rejections.accept(new Rejection(input.name(), object.lineNumber(), null, cause, object.text()));
                     continue;
@@ -213,8 +220,8 @@ final class HeaderReader {
                         && names.listMissingColumns(table, layout).isEmpty());
     }
 
-    private boolean isObject(TextRecord line) {
-        return line.text().strip().startsWith("{") && JsonLinesFormat.describeMalformedObject(input, line) == null;
+    private static boolean isObject(TextRecord line) {
+        return line.text().strip().startsWith("{") && JsonLinesFormat.describeMalformedObject(line) == null;
     }
 
     private static boolean isArrayStart(TextRecord line) {
@@ -288,8 +295,7 @@ final class HeaderReader {
                 + "', but found " + Values.quoteText(first.text())
                 + "; describe another layout with the columns and delimiter options";
         if (isArrayStart(first)) {
-            cause =
-                    "the file is a JSON array, which only a named file of objects may be; expected JSON Lines, with one object per line";
+            cause = "the file is a JSON array; expected JSON Lines, with one object per line";
         }
 
         return input.createError(first.lineNumber(), first.validUtf8() ? cause : TextRecord.ENCODING_CAUSE);

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
@@ -34,7 +35,10 @@ final class HeaderTracker {
         table = rules.table();
         layout = rules.layout();
         usedFields = format.getFieldNames().listUsedFields(table, layout);
-        FieldNames optionalFields = new FieldNames(FieldNames.listOptionalColumns(table));
+        FieldNames optionalFields = new FieldNames(IntStream.of(table.streamColumn(), table.siteColumn())
+                .filter(column -> column >= 0)
+                .mapToObj(column -> table.schema().getField(column).name())
+                .toList());
         requiredFields = usedFields.stream()
                 .filter(name -> optionalFields.findIndex(name) < 0)
                 .toList();

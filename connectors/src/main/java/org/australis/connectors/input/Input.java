@@ -1,5 +1,6 @@
 package org.australis.connectors.input;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -47,8 +48,15 @@ public record Input(String name, String filename, Content content, Framing frami
         void readChunks(Input input, InputContext context) throws IOException;
     }
 
+    /** A file that begins with Parquet's magic number is Parquet, and any other is text. */
     public static Input fromFile(Path path) {
-        return fromPath(path, new FileContent(path));
+        return fromPath(path, (input, context) -> {
+            if (ParquetInput.isParquetFile(path)) {
+                ParquetInput.readFile(path, input, context);
+            } else {
+                context.readText(input, new FileInputStream(path.toFile()));
+            }
+        });
     }
 
     public static Input fromStandardInput(InputStream stream) {

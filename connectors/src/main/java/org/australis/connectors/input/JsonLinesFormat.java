@@ -71,7 +71,10 @@ final class JsonLinesFormat implements RecordFormat {
         if (layout.fieldNames().isEmpty()) {
             table.schema().fields().forEach(column -> keys.add(column.name()));
             new FieldNames(keys).listUsedFields(table, layout).forEach(addField);
-            optionalNames.addAll(FieldNames.listOptionalColumns(table));
+            IntStream.of(table.streamColumn(), table.siteColumn())
+                    .filter(column -> column >= 0)
+                    .forEach(column ->
+                            optionalNames.add(table.schema().getField(column).name()));
         } else {
             layout.fieldNames().forEach(addField);
             optionalNames.addAll(layout.fieldNames());
@@ -98,9 +101,9 @@ final class JsonLinesFormat implements RecordFormat {
     }
 
     /** Returns why {@code record} cannot supply the keys of a format, or null if it begins with a well-formed object. */
-    static @Nullable String describeMalformedObject(Input input, TextRecord record) {
+    static @Nullable String describeMalformedObject(TextRecord record) {
         if (!record.validUtf8()) {
-            return record.describeEncodingError(input);
+            return record.describeEncodingError();
         }
         try (JsonParser parser = JSON.createParser(record.text())) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {

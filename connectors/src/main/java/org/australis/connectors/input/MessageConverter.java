@@ -51,7 +51,7 @@ public final class MessageConverter {
         }
         if (converter == null) {
             converter = joinValues(values, offsets).stream()
-                    .filter(value -> JsonLinesFormat.describeMalformedObject(input, value) == null)
+                    .filter(value -> JsonLinesFormat.describeMalformedObject(value) == null)
                     .map(TextRecord::text)
                     .filter(rules.layout()::isRecord)
                     .findFirst()
@@ -104,7 +104,7 @@ public final class MessageConverter {
                         input.name(),
                         value.lineNumber(),
                         null,
-                        Objects.requireNonNull(JsonLinesFormat.describeMalformedObject(input, value)),
+                        Objects.requireNonNull(JsonLinesFormat.describeMalformedObject(value)),
                         value.text()))
                 .toList();
         return new RowChunk(input.name(), Batch.EMPTY, List.of(), rejections);

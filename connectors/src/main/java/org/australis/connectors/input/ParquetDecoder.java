@@ -1,6 +1,5 @@
 package org.australis.connectors.input;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -10,13 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
-import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
@@ -27,7 +23,6 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.IntervalLogicalTypeAnnota
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
-import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
@@ -45,30 +40,19 @@ final class ParquetDecoder {
     private final Function<ColumnReader, Object> decoder;
     private final Predicate<Object> isNullMarker;
 
-    /** For each list around the value, outermost first, the definition level from which it has an element. */
-    private final int[] elementLevels;
-
     /** Whether a value is a REAL whose shortest digits count, as in a CAST. Those of the equal DOUBLE are longer. */
     private final boolean usesDigitsOfReal;
 
     /** {@code columnType} is that of the table column that the field supplies, or null if only {@code set} reads it. */
-    ParquetDecoder(
-            String name,
-            MessageType schema,
-            String[] columnPath,
-            @Nullable DataType columnType,
-            NullMarker nullMarker) {
+    ParquetDecoder(String name, Type type, @Nullable DataType columnType, NullMarker nullMarker) {
         this.name = name;
-        Type type = schema.getType(columnPath);
-        elementLevels = IntStream.rangeClosed(1, columnPath.length)
-                .mapToObj(length -> Arrays.copyOf(columnPath, length))
-                .filter(path -> schema.getType(path).isRepetition(Type.Repetition.REPEATED))
-                .mapToInt(schema::getMaxDefinitionLevel)
-                .toArray();
-        if (!type.isPrimitive() || type.getLogicalTypeAnnotation() instanceof IntervalLogicalTypeAnnotation) {
+
+        if (!type.isPrimitive()
+                || type.isRepetition(Type.Repetition.REPEATED)
+                || type.getLogicalTypeAnnotation() instanceof IntervalLogicalTypeAnnotation) {
             throw AustralisException.invalid(
                     "field " + Values.quoteText(name)
-                            + " is a map, struct or interval; expected a number, Boolean, text, time or list. The set option reads a field of a struct as struct.field");
+                            + " is a list, map, struct or interval; expected a number, Boolean, text or a time. The set option reads a field of a struct as struct.field");
         }
         decoder = createDecoder(type.asPrimitiveType());
         isNullMarker = nullMarker.createValueMatcher(number -> roundToType(number, type.asPrimitiveType()));
@@ -88,46 +72,15 @@ final class ParquetDecoder {
     @Nullable
     Object[] readValues(ColumnReader reader, int rowCount) {
         @Nullable Object[] values = new Object[rowCount];
+        int presentLevel = reader.getDescriptor().getMaxDefinitionLevel();
         for (int row = 0; row < rowCount; row++) {
-            values[row] = elementLevels.length == 0 ? readValue(reader) : readList(reader, 0);
+            if (reader.getCurrentDefinitionLevel() == presentLevel) {
+                Object value = decoder.apply(reader);
+                values[row] = isNullMarker.test(value) ? null : narrowValue(value);
+            }
+            reader.consume();
         }
         return values;
-    }
-
-    private @Nullable Object readValue(ColumnReader reader) {
-        Object value =
-                reader.getCurrentDefinitionLevel() == reader.getDescriptor().getMaxDefinitionLevel()
-                        ? decoder.apply(reader)
-                        : null;
-        reader.consume();
-        return value == null || isNullMarker.test(value) ? null : narrowValue(value);
-    }
-
-    /** Returns the JSON text of the list at {@code depth}, or null. After the last value, the reader's repetition level is 0. */
-    private @Nullable String readList(ColumnReader reader, int depth) {
-        int level = reader.getCurrentDefinitionLevel();
-        if (level < elementLevels[depth]) {
-            reader.consume();
-            return level == elementLevels[depth] - 1 ? "[]" : null;
-        }
-        StringJoiner elements = new StringJoiner(",", "[", "]");
-        do {
-            elements.add(
-                    depth + 1 < elementLevels.length ? readList(reader, depth + 1) : formatElement(readValue(reader)));
-            if (elements.length() > Input.MAX_RECORD_BYTES) {
-                throw AustralisException.invalid("a list of field " + Values.quoteText(name) + " exceeds "
-                        + Input.MAX_RECORD_BYTES + " bytes as text");
-            }
-        } while (reader.getCurrentRepetitionLevel() > depth);
-        return elements.toString();
-    }
-
-    private static String formatElement(@Nullable Object value) {
-        return switch (value) {
-            case null -> "null";
-            case Number _, Boolean _ -> Values.formatObject(value);
-            default -> TextNode.valueOf(Values.formatObject(value)).toString();
-        };
     }
 
     private Object narrowValue(Object value) {

@@ -8,12 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
@@ -23,7 +21,6 @@ import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.schema.GroupType;
-import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.australis.core.AustralisException;
@@ -40,7 +37,7 @@ final class ParquetInput {
 
     private final InputContext context;
     private final List<String> names;
-    private final Map<String, String[]> columnPathsByField = new HashMap<>();
+    private final Map<String, Type> typesByPath = new HashMap<>();
     private final RecordConverter converter;
     private long nextRowNumber = 1;
 
@@ -83,7 +80,7 @@ final class ParquetInput {
         this.context = context;
         ConversionRules rules = context.rules();
         List<String> paths = new ArrayList<>();
-        schema.getFields().forEach(field -> collectPaths(field, field.getName(), List.of(), false, paths));
+        collectPaths(schema, "", paths);
         FieldNames allNames = new FieldNames(paths);
         List<String> missingColumns = allNames.listMissingColumns(rules.table(), rules.layout());
         if (!missingColumns.isEmpty()) {
@@ -126,65 +123,37 @@ final class ParquetInput {
         }
     }
 
-    /**
-     * Lists the fields in the order of their columns. The name of a field of a struct is its path, such as candidate.ra. A list has
-     * one field for each column, whose name omits the groups that only encode the list.
-     */
-    private void collectPaths(Type type, String path, List<String> columnPath, boolean isInList, List<String> paths) {
-        List<String> typePath = appendName(columnPath, type);
-        boolean isRepeated = type.isRepetition(Type.Repetition.REPEATED);
-        if (type.getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation) {
-            Type repeated = type.asGroupType().getType(0);
-            if (isListWrapper(repeated, type.getName())) {
-                collectPaths(repeated.asGroupType().getType(0), path, appendName(typePath, repeated), true, paths);
-            } else {
-                collectPaths(repeated, path, typePath, true, paths);
-            }
-            return;
-        }
-        boolean isStruct = !type.isPrimitive() && type.getLogicalTypeAnnotation() == null;
-        if (!isStruct || !(isInList || isRepeated)) {
+    private static boolean isStruct(Type type) {
+        return !type.isPrimitive()
+                && !type.isRepetition(Type.Repetition.REPEATED)
+                && type.getLogicalTypeAnnotation() == null;
+    }
+
+    /** Lists the fields in the order of their columns. The name of a field of a struct is its path, such as candidate.ra. */
+    private void collectPaths(GroupType group, String prefix, List<String> paths) {
+        for (Type type : group.getFields()) {
+            String path = prefix + type.getName();
             paths.add(path);
-            columnPathsByField.put(path, typePath.toArray(String[]::new));
-        }
-        if (isStruct) {
-            type.asGroupType()
-                    .getFields()
-                    .forEach(child ->
-                            collectPaths(child, path + "." + child.getName(), typePath, isInList || isRepeated, paths));
+            typesByPath.put(path, type);
+            if (isStruct(type)) {
+                collectPaths(type.asGroupType(), path + ".", paths);
+            }
         }
     }
 
-    /** Follows the format's rules for backward compatibility, by which the repeated type can be the element itself. */
-    private static boolean isListWrapper(Type repeated, String listName) {
-        return !repeated.isPrimitive()
-                && repeated.asGroupType().getFieldCount() == 1
-                && !repeated.getName().equals("array")
-                && !repeated.getName().equals(listName + "_tuple");
-    }
-
-    /** Returns the types of {@code group} that lead to a field which is read. */
-    private List<Type> selectFields(GroupType group, List<String> groupPath) {
+    /** Returns the fields of {@code group} that are read, and the structs that contain one. */
+    private List<Type> selectFields(GroupType group, String prefix) {
         List<Type> selected = new ArrayList<>();
         for (Type type : group.getFields()) {
-            List<String> path = appendName(groupPath, type);
-            List<Type> children = type.isPrimitive() ? List.of() : selectFields(type.asGroupType(), path);
+            String path = prefix + type.getName();
+            List<Type> children = isStruct(type) ? selectFields(type.asGroupType(), path + ".") : List.of();
             if (!children.isEmpty()) {
                 selected.add(type.asGroupType().withNewFields(children));
-            } else if (names.stream()
-                    .anyMatch(name -> Arrays.asList(getColumnPath(name)).equals(path))) {
+            } else if (names.contains(path)) {
                 selected.add(type);
             }
         }
         return selected;
-    }
-
-    private String[] getColumnPath(String field) {
-        return Objects.requireNonNull(columnPathsByField.get(field));
-    }
-
-    private static List<String> appendName(List<String> path, Type type) {
-        return Stream.concat(path.stream(), Stream.of(type.getName())).toList();
     }
 
     private @Nullable DataType findColumnType(String field) {
@@ -202,12 +171,11 @@ final class ParquetInput {
         List<ParquetDecoder> decoders = names.stream()
                 .map(name -> new ParquetDecoder(
                         name,
-                        fileSchema,
-                        getColumnPath(name),
+                        Objects.requireNonNull(typesByPath.get(name)),
                         findColumnType(name),
                         context.rules().layout().nullMarker()))
                 .toList();
-        MessageType schema = new MessageType(fileSchema.getName(), selectFields(fileSchema, List.of()));
+        MessageType schema = new MessageType(fileSchema.getName(), selectFields(fileSchema, ""));
         file.setRequestedSchema(schema);
         for (PageReadStore group; (group = file.readNextRowGroup()) != null; ) {
             ColumnReadStoreImpl store = new ColumnReadStoreImpl(

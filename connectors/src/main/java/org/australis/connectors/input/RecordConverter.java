@@ -112,7 +112,7 @@ final class RecordConverter {
 
     private @Nullable String @Nullable [] parseFields(TextRecord source) {
         if (!source.validUtf8()) {
-            throw AustralisException.invalid(source.describeEncodingError(input));
+            throw AustralisException.invalid(source.describeEncodingError());
         }
         @Nullable String[] fields = format.parseFields(source.text());
         if (fields != null) {

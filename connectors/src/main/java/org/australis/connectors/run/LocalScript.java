@@ -17,7 +17,6 @@ import org.australis.sql.catalog.MemoryCatalog;
 import org.australis.sql.statement.StartOption;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
-import org.australis.sql.statement.TableChanges;
 
 /** The tables, streams and planned queries that scripts define. Statements that only concern a cluster have no effect. */
 public final class LocalScript {
@@ -60,9 +59,6 @@ public final class LocalScript {
                 throw select.position()
                         .createError("run writes one result for each named query; write CREATE QUERY name AS SELECT");
             case Statement.CreateTable table -> catalog.addTable(table);
-            case Statement.AlterTable change ->
-                catalog.replaceTable(change.position()
-                        .locateErrors(() -> TableChanges.applyChange(getTable(change.table()), change)));
             case Statement.CreateStream stream -> addStream(stream);
             case Statement.CreateView view -> {
                 QueryPlanner.validateView(view.select(), catalog);
@@ -78,10 +74,9 @@ public final class LocalScript {
             case Statement.DropView drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.AlterStream _,
                     Statement.AlterSite _,
-                    Statement.ShowCreate _,
+                    Statement.AlterTable _,
                     Statement.ForceRecovery _,
                     Statement.ResumeQuery _,
-                    Statement.AlterQuery _,
                     Statement.AnalyzeQuery _,
                     Statement.ExplainQuery _,
                     Statement.ExplainSelect _,
@@ -90,11 +85,6 @@ public final class LocalScript {
     }
 
     private void addStream(Statement.CreateStream stream) {
-        if (stream.onExisting() == Statement.OnExisting.SKIP
-                && listStreams(stream.table()).stream()
-                        .anyMatch(other -> other.name().equals(stream.name()))) {
-            return;
-        }
         stream.position().locateErrors(() -> StreamAssigner.convertStreamName(getTable(stream.table()), stream.name()));
         streamsByTable
                 .computeIfAbsent(stream.table(), _ -> new ArrayList<>())
@@ -103,9 +93,6 @@ public final class LocalScript {
 
     private void addQuery(Statement.CreateQuery query) {
         if (queries.containsKey(query.name()) && !query.orReplace()) {
-            if (query.onExisting() == Statement.OnExisting.SKIP) {
-                return;
-            }
             throw query.position().createError("a query named '" + query.name() + "' already exists");
         }
         QueryPlan plan =

@@ -1,2 +1,2 @@
-/** Posts alert changes to an HTTP receiver. See docs/astronomers/alerts.md. */
+/** Posts alert changes to an HTTP receiver. See docs/alerts.md. */
 package org.australis.connectors.webhook;

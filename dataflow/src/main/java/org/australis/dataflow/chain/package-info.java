@@ -1,2 +1,2 @@
-/** The tentative lanes of a plan with several fragments. docs/internals/lane-protocol.md describes the protocol. */
+/** The tentative lanes of a plan with several fragments. docs/lane-protocol.md describes the protocol. */
 package org.australis.dataflow.chain;

@@ -7,8 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
@@ -19,7 +17,6 @@ import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
-import org.australis.catalog.metadata.ReplicaChange;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -85,9 +82,6 @@ public final class DeployedQuery {
         drain = DrainEntry.find(catalog.getSnapshot(), newEntry);
         long dropEnd = drain == null ? Timestamps.BEGINNING : drain.end();
         outputEnd = Math.min(entry.span().to(), entry.dropped() ? dropEnd : failures.findFailedFrontier());
-        if (!holdsInput()) {
-            referenceTables.clear();
-        }
     }
 
     public QueryFailures getFailures() {
@@ -219,13 +213,11 @@ public final class DeployedQuery {
         return entry.stages().get(stage).replicasByPartition().get(partition);
     }
 
-    /** Returns whether an unfinished replacement or relocation has added {@code node} to a fragment. */
+    /** Returns whether an unfinished replacement has added {@code node} to a fragment. */
     public boolean isAddedReplica(int stage, int partition, String node) {
         ReplacementEntry replacement = catalog.getSnapshot()
                 .find(ReplacementEntry.KIND, ReplacementEntry.formatName(entry.id(), stage, partition));
-        return (replacement != null && replacement.newNode().equals(node))
-                || entry.listChangingReplicas(stage, partition, ReplicaChange.Kind.JOINING)
-                        .contains(node);
+        return replacement != null && replacement.newNode().equals(node);
     }
 
     /** Returns the stage that consumes a step's output, or -1 for the last stage. */
@@ -299,24 +291,12 @@ public final class DeployedQuery {
 
     /** Returns a program that reads no input before {@code inputStart}. */
     public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity, long inputStart) {
-        return compile(step, identity, inputStart, this::loadReferenceTables);
-    }
-
-    /** Returns a program for a version that holds no input. It must get no rows, since its reference tables are empty. */
-    public FragmentProgram compileFinished(QueryPlan.StageInput step, MissingInput identity) {
-        Map<String, Batch> emptyTables =
-                entry.plan().referenceTables().stream().collect(Collectors.toMap(name -> name, _ -> Batch.EMPTY));
-        return compile(step, identity, entry.computeInputStart(step), () -> emptyTables);
-    }
-
-    private FragmentProgram compile(
-            QueryPlan.StageInput step, MissingInput identity, long inputStart, Supplier<Map<String, Batch>> tables) {
         return new FragmentProgram(
                 step.scan()
                         ? entry.name() + "/scan-" + (step.index() + 1) + "/" + identity.region()
                         : identity.fragment(),
-                createFactory(step, tables.get()),
-                () -> createFactory(step, tables.get()),
+                createFactory(step),
+                () -> createFactory(step),
                 inputStart,
                 getStep(step).lookback(),
                 identity,
@@ -326,9 +306,10 @@ public final class DeployedQuery {
                 new CostMeter());
     }
 
-    private PipelineFactory createFactory(QueryPlan.StageInput step, Map<String, Batch> tables) {
+    private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
-            PipelineOptions options = new PipelineOptions(entry.start(), tables, capacities.getFragmentQuotaBytes());
+            PipelineOptions options =
+                    new PipelineOptions(entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes());
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);
@@ -338,14 +319,13 @@ public final class DeployedQuery {
     }
 
     private Map<String, Batch> loadReferenceTables() {
-        return entry.plan().referenceTables().stream()
-                .collect(Collectors.toMap(
-                        name -> name,
-                        name -> referenceTables.computeIfAbsent(
-                                name,
-                                _ -> findOrDecodeTable(catalog.getSnapshot()
-                                        .get(ReferenceTableEntry.KIND, name)
-                                        .batch()))));
+
+        for (String name : entry.plan().referenceTables()) {
+            byte[] bytes = Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name))
+                    .batch();
+            referenceTables.put(name, findOrDecodeTable(bytes));
+        }
+        return Map.copyOf(referenceTables);
     }
 
     private static synchronized Batch findOrDecodeTable(byte[] bytes) {

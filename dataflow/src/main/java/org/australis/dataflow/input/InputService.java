@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -99,13 +98,7 @@ public final class InputService implements InputProvider {
                 table.name(),
                 scope.isUrgent(),
                 scope.needsPromptChanges(),
-                // A member whose catalog lacks an added column refuses a selection with it, which must not affect other
-                // readers.
-                Stream.concat(
-                                scope.selection().filter().listConstrainedColumns().stream(),
-                                scope.selection().columns().stream()
-                                        .filter(column -> column >= table.countInitialColumns()))
-                        .distinct()
+                scope.selection().filter().listConstrainedColumns().stream()
                         .filter(column -> column != table.streamColumn() && column != table.siteColumn())
                         .toList());
         return tables.containsKey(key)

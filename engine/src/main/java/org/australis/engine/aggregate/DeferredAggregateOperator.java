@@ -1,6 +1,5 @@
 package org.australis.engine.aggregate;
 
-import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,11 +56,6 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
     private long backoffEnd = Timestamps.BEGINNING;
 
     private long retainedBytes;
-
-    /** The last batch that this scan retained in the present step, and in an earlier one. */
-    private @Nullable RetainedBatch latestBatch;
-
-    private @Nullable RetainedBatch completedBatch;
 
     /**
      * What the operators of one scan share.
@@ -141,27 +135,17 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
         }
         for (long start : starts) {
             long end = Timestamps.add(start, size);
-            // Windows of different sizes share a slice if they divide the batch at the same time.
-            TableSlice slice = new TableSlice(
-                    tableRows,
-                    timeColumn,
-                    Math.max(start, times.min()),
-                    Math.min(end, Timestamps.add(times.max(), 1)),
-                    starts.length == 1);
+            TableSlice slice = new TableSlice(tableRows, timeColumn, start, end, starts.length == 1);
             RetainedBatch retained = memo.getOrCreate(
-                    slice.isWholeBatch()
-                            ? program.memoKey()
-                            : List.of(program.memoKey(), timeColumn, slice.from(), slice.to()),
+                    slice.isWholeBatch() ? program.memoKey() : List.of(program.memoKey(), timeColumn, start, end),
                     RetainedBatch.class,
                     () -> new RetainedBatch(slice.countRows()));
             addShare(
                     getOrCreateWindow(start),
                     retained.retainRows(
                             end,
-                            completedBatch,
                             () -> copyFilteredRows(slice, view),
                             () -> HashedRows.retainRows(slice, view, program.aggregation())));
-            latestBatch = retained;
         }
         limitRetainedBytes();
         return starts.length == 0 ? tableRows : Batch.EMPTY;
@@ -196,12 +180,12 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
         while (!windows.isEmpty() && windows.firstKey() < startLimit) {
             Map.Entry<Long, Window> entry = windows.pollFirstEntry();
             List<HashedRows> parts = listParts(entry.getValue());
-            if (!parts.isEmpty() && 2 * aggregateCandidates(entry.getKey(), parts) > HashedRows.countRows(parts)) {
+            if (!parts.isEmpty()
+                    && 2 * aggregateRows(entry.getKey(), parts, findCandidateKeys(parts)) > countRows(parts)) {
                 backoffEnd = Timestamps.add(boundary, (long)
                         (BACKOFF_WINDOW_COUNT * (double) program.node().size()));
             }
         }
-        completedBatch = latestBatch;
         retainedBytes = 0;
         windows.forEach(this::limitWindow);
         int cutoffColumn = program.aggregation().findCutoffColumn();
@@ -227,8 +211,6 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
         copy.limitBytes = limitBytes;
         copy.backoffEnd = backoffEnd;
         copy.retainedBytes = retainedBytes;
-        copy.latestBatch = latestBatch;
-        copy.completedBatch = completedBatch;
         return copy;
     }
 
@@ -287,7 +269,7 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
         if (windowBytes > limitBytes) {
             KeyFilter keys = new KeyFilter(KeyFilter.HASH_COUNT, 1);
             long groupCount = listParts(window).stream()
-                    .mapToLong(part -> keys.countKeys(part.getKeyHashes()))
+                    .mapToLong(part -> keys.countKeys(part.keyHashes()))
                     .sum();
             if (windowBytes > groupCount * BYTES_PER_GROUP) {
                 limitBytes = Math.max(MIN_LIMIT_BYTES, groupCount * BYTES_PER_GROUP);
@@ -312,36 +294,24 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
         }
     }
 
-    /**
-     * Aggregates the groups that may satisfy the condition, and returns the number of their rows. A group that is selected only by a
-     * hash collision may lack rows. It has none that satisfies a row condition, so the stage rejects it.
-     */
-    private long aggregateCandidates(long start, List<HashedRows> parts) {
-        KeyFilter keys = new KeyFilter(SLOTS_PER_ROW * HashedRows.countRows(parts), program.minRowCount());
-        // These disregard the filter of the table, in which similar scans differ.
-        CharArrayList sharedHashes = new CharArrayList();
+    private KeyFilter findCandidateKeys(List<HashedRows> parts) {
+        KeyFilter keys = new KeyFilter(SLOTS_PER_ROW * countRows(parts), program.minRowCount());
         for (HashedRows part : parts) {
             if (program.minRowCount() != GroupCondition.NO_ROW_COUNT) {
-                keys.countKeys(part.getKeyHashes());
+                keys.countKeys(part.keyHashes());
             }
             for (int index = 0; index < rowFilters.size(); index++) {
                 for (RowSelection block : part.findRows(program.rowConditions().get(index), rowFilters.get(index))) {
                     int[] rows = block.rows().clone();
-                    int count = rowFilters.get(index).filterRows(part.getRows(), rows, rows.length);
-                    for (int position = 0; program.view() != null && position < count; position++) {
-                        sharedHashes.add(part.getKeyHashes()[rows[position]]);
-                    }
-                    for (int position = filterOwnRows(part, rows, count) - 1; position >= 0; position--) {
-                        keys.addKey(part.getKeyHashes()[rows[position]]);
+                    int count =
+                            filterOwnRows(part, rows, rowFilters.get(index).filterRows(part.rows(), rows, rows.length));
+                    for (int position = 0; position < count; position++) {
+                        keys.addKey(part.keyHashes()[rows[position]]);
                     }
                 }
             }
         }
-        TableView view = program.view();
-        return aggregateRows(
-                start,
-                view == null || keys.isEmpty() ? parts : CandidateRows.narrowParts(parts, sharedHashes, view),
-                keys);
+        return keys;
     }
 
     /** Returns the number of aggregated rows. */
@@ -349,10 +319,10 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
         long[] rowCount = {0};
         for (HashedRows part : keys.isEmpty() ? List.<HashedRows>of() : parts) {
             RowSelection.forEachBlock(
-                    part.getRows().rowCount(),
-                    (from, to, rows) -> filterOwnRows(part, rows, keys.selectRows(part.getKeyHashes(), from, to, rows)),
+                    part.rows().rowCount(),
+                    (from, to, rows) -> filterOwnRows(part, rows, keys.selectRows(part.keyHashes(), from, to, rows)),
                     selection -> {
-                        aggregate.addToPane(start, part.getRows(), selection);
+                        aggregate.addToPane(start, part.rows(), selection);
                         rowCount[0] += selection.count();
                     });
         }
@@ -361,7 +331,7 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
 
     /** Keeps those of {@code rows[0..count)} that satisfy the scan's filter, and returns their count. */
     private int filterOwnRows(HashedRows part, int[] rows, int count) {
-        return part.getTableRows() == null ? count : tableFilter.filterRows(part.getTableRows(), rows, count);
+        return part.tableRows() == null ? count : tableFilter.filterRows(part.tableRows(), rows, count);
     }
 
     private Window getOrCreateWindow(long start) {
@@ -370,6 +340,14 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
             window.isAggregated = start < backoffEnd;
             return window;
         });
+    }
+
+    private static long countRows(List<HashedRows> parts) {
+        long rowCount = 0;
+        for (HashedRows part : parts) {
+            rowCount += part.rows().rowCount();
+        }
+        return rowCount;
     }
 
     private static List<HashedRows> listParts(Window window) {

@@ -2,7 +2,6 @@ package org.australis.engine.aggregate;
 
 import java.util.List;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.Column;
 import org.australis.core.batch.RowHash;
 import org.australis.engine.state.RowSelection;
 
@@ -12,8 +11,6 @@ import org.australis.engine.state.RowSelection;
  */
 final class KeyFilter {
     static final int HASH_COUNT = 1 << Character.SIZE;
-
-    private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     private final byte[] counts;
     private final byte minCount;
@@ -26,45 +23,14 @@ final class KeyFilter {
         isEmpty = minCount > 0;
     }
 
-    /**
-     * Keys that SQL groups together have equal hashes, and NULL has that of zero. The values are not stored, but a {@link PaneSealer}
-     * sends them, so they are part of the wire format.
-     */
     static char[] hashKeys(Batch batch, List<Integer> keys) {
-        char[] hashes = new char[batch.rowCount()];
-        for (int index = 0; index < keys.size() && hashes.length > 0; index++) {
-            switch (batch.getColumn(keys.get(index))) {
-                case Column.Ints column -> mixInts(column.values(), hashes);
-                case Column.Longs column -> mixLongs(column.values(), hashes);
-                case Column.Doubles column -> mixDoubles(column.values(), hashes);
-                case Column.Bytes _ -> mixLongs(RowHash.hashKeys(batch, List.of(keys.get(index))), hashes);
-            }
+        long[] fullHashes = RowHash.hashKeys(batch, keys);
+        char[] hashes = new char[fullHashes.length];
+        for (int row = 0; row < hashes.length; row++) {
+            // The exchange partitions rows by the low bits of the same hash.
+            hashes[row] = (char) (fullHashes[row] >>> Integer.SIZE);
         }
         return hashes;
-    }
-
-    private static void mixInts(int[] values, char[] hashes) {
-        for (int row = 0; row < hashes.length; row++) {
-            hashes[row] = mixBits(hashes[row], values[row]);
-        }
-    }
-
-    private static void mixLongs(long[] values, char[] hashes) {
-        for (int row = 0; row < hashes.length; row++) {
-            long bits = values[row];
-            hashes[row] = mixBits(hashes[row], bits ^ (bits >>> Integer.SIZE));
-        }
-    }
-
-    private static void mixDoubles(double[] values, char[] hashes) {
-        for (int row = 0; row < hashes.length; row++) {
-            long bits = Double.doubleToLongBits(values[row] + 0.0);
-            hashes[row] = mixBits(hashes[row], bits ^ (bits >>> Integer.SIZE));
-        }
-    }
-
-    private static char mixBits(long hash, long bits) {
-        return (char) (((bits + (hash << Integer.SIZE)) * MULTIPLIER) >>> (Long.SIZE - Character.SIZE));
     }
 
     /** Returns true only if no key passes. */

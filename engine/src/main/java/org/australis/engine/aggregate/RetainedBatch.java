@@ -12,24 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that several scans retain of one batch. Each scan copies the rows that pass its filter, until the copies have as many rows
- * as the batch. The batch itself then replaces all copies. So sharing never takes more memory than not sharing. After such a batch, the next
- * ones are retained whole without any copy, as long as as many scans hold them. Any thread may use it.
+ * as the batch. The batch itself then replaces all copies. So sharing never takes more memory than not sharing. Any thread may use it.
  */
 final class RetainedBatch {
-    /** The steps after which the scans copy their rows again, because their filters may have become more selective. */
-    private static final int MAX_PREDICTED_STEP_COUNT = 32;
-
     private final List<WeakReference<Share>> copies = new ArrayList<>();
 
     private final WeakValue<HashedRows> allRows = new WeakValue<>();
     private final int rowCount;
     private long copiedRowCount;
-
-    /** The number of scans whose copies had as many rows as this batch or the one that predicted it, or 0 while there are copies. */
-    private volatile int minHolderCount;
-
-    /** The number of steps since a batch was replaced by measurement. It is written before {@link #minHolderCount}. */
-    private int predictedStepCount;
 
     /** Is replaced whole, so that measuring a state waits for no other scan. */
     private volatile LongArrayList releaseTimes = new LongArrayList();
@@ -58,8 +48,8 @@ final class RetainedBatch {
         long estimateBytes() {
             long total = 0;
             for (HashedRows part : parts) {
-                total += part.getByteCount()
-                        / (source == null || part.getTableRows() == null ? 1 : source.countHolders(releaseTime));
+                total += part.byteCount()
+                        / (source == null || part.tableRows() == null ? 1 : source.countHolders(releaseTime));
             }
             return total;
         }
@@ -72,30 +62,20 @@ final class RetainedBatch {
     /**
      * Retains rows for one scan until the event time {@code releaseTime}.
      *
-     * @param predecessor a batch that the scan retained in an earlier step, or null
      * @param copier copies the rows that pass the scan's filter
      * @param retainer returns all rows, and an equal result for each scan
      */
-    synchronized Share retainRows(
-            long releaseTime,
-            @Nullable RetainedBatch predecessor,
-            Supplier<List<HashedRows>> copier,
-            Supplier<HashedRows> retainer) {
+    synchronized Share retainRows(long releaseTime, Supplier<List<HashedRows>> copier, Supplier<HashedRows> retainer) {
         long[] times = Arrays.copyOf(releaseTimes.elements(), releaseTimes.size() + 1);
         times[times.length - 1] = releaseTime;
         releaseTimes = LongArrayList.wrap(times);
-        if (minHolderCount == 0 && predecessor != null && predecessor.predictsWholeBatch()) {
-            predictedStepCount = predecessor.predictedStepCount + 1;
-            minHolderCount = predecessor.minHolderCount;
-        }
-        if (minHolderCount == 0) {
+        if (copiedRowCount < rowCount) {
             Share copy = new Share(this, releaseTime, copier.get());
-            copy.parts.forEach(part -> copiedRowCount += part.getRows().rowCount());
+            copy.parts.forEach(part -> copiedRowCount += part.rows().rowCount());
             if (copiedRowCount < rowCount) {
                 copies.add(new WeakReference<>(copy));
                 return copy;
             }
-            minHolderCount = times.length;
         }
         List<HashedRows> parts = List.of(allRows.getOrCompute(retainer));
         for (WeakReference<Share> reference : copies) {
@@ -106,12 +86,6 @@ final class RetainedBatch {
         }
         copies.clear();
         return new Share(this, releaseTime, parts);
-    }
-
-    private boolean predictsWholeBatch() {
-        return minHolderCount > 0
-                && releaseTimes.size() >= minHolderCount
-                && predictedStepCount < MAX_PREDICTED_STEP_COUNT;
     }
 
     private int countHolders(long minReleaseTime) {

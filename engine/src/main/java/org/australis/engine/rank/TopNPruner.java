@@ -12,8 +12,6 @@ import org.australis.engine.sharing.BatchMemo;
 import org.australis.engine.sharing.TableView;
 import org.australis.engine.sharing.WeakValue;
 import org.australis.engine.state.KeyTable;
-import org.australis.engine.state.RowSelection;
-import org.australis.engine.state.ScratchArrays;
 import org.australis.engine.state.TimeBuckets;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +23,6 @@ public final class TopNPruner {
     /** Among more partitions, one without a threshold is likely. */
     private static final int MAX_PARTITION_COUNT = 1024;
 
-    /** Divides {@link ScratchArrays#MAX_ROW_COUNT}. */
     private static final int BLOCK_ROW_COUNT = 32;
 
     /** The input of the top-N, with the time of the row in the columns of window bounds. */
@@ -50,7 +47,7 @@ public final class TopNPruner {
      * @param partitions one row for each distinct key
      * @param minPrefixes the least {@linkplain RankOrder#computePrefixes prefix} of each {@link #BLOCK_ROW_COUNT} rows
      */
-    private record Summary(Batch partitions, long[] keyHashes, long[] minPrefixes) {}
+    private record Summary(Batch partitions, long[] keyHashes, long[] prefixes, long[] minPrefixes) {}
 
     private record Slot(WeakValue<Summary> summary) {}
 
@@ -126,66 +123,43 @@ public final class TopNPruner {
             maxPrefix =
                     Math.max(maxPrefix, table.findMaxThresholdPrefix(summary.partitions(), keys, summary.keyHashes()));
         }
-        return maxPrefix == Long.MAX_VALUE ? tableRows : selectRows(tableRows, summary.minPrefixes(), maxPrefix);
+        return maxPrefix == Long.MAX_VALUE ? tableRows : selectRows(tableRows, summary, maxPrefix);
     }
 
     private Summary summarizeRows(Batch rows) {
         KeyTable distinctKeys = new KeyTable(keyTypes, 0);
         IntArrayList firstRows = keys.isEmpty() ? IntArrayList.of(0) : new IntArrayList();
-        long[] minPrefixes = new long[Math.ceilDiv(rows.rowCount(), BLOCK_ROW_COUNT)];
-        RowSelection.forEachBlock(rows.rowCount(), selection -> {
-            try (ScratchArrays scratch = new ScratchArrays(selection.count(), false)) {
-                if (!keys.isEmpty()) {
-                    int[] ids = scratch.acquireInts();
-                    distinctKeys.assignIds(rows, keys, selection, ids);
-                    addFirstRows(selection, ids, distinctKeys.size(), firstRows);
-                }
-                long[] prefixes = scratch.acquireLongs();
-                order.computePrefixes(rows, selection.rows(), selection.count(), prefixes);
-                for (int first = 0; first < selection.count(); first += BLOCK_ROW_COUNT) {
-                    minPrefixes[selection.rows()[first] / BLOCK_ROW_COUNT] =
-                            findMinimum(prefixes, first, Math.min(selection.count(), first + BLOCK_ROW_COUNT));
-                }
+        int[] ids = keys.isEmpty() ? new int[0] : distinctKeys.assignIds(rows, keys);
+        for (int row = 0, keyCount = 0; keyCount < distinctKeys.size(); row++) {
+            if (ids[row] == keyCount) {
+                firstRows.add(row);
+                keyCount++;
             }
-        });
+        }
+        long[] prefixes = order.computePrefixes(rows);
+        long[] minPrefixes = new long[Math.ceilDiv(prefixes.length, BLOCK_ROW_COUNT)];
+        for (int block = 0; block < minPrefixes.length; block++) {
+            long minPrefix = Long.MAX_VALUE;
+            for (int row = block * BLOCK_ROW_COUNT, end = Math.min(prefixes.length, row + BLOCK_ROW_COUNT);
+                    row < end;
+                    row++) {
+                minPrefix = Math.min(minPrefix, prefixes[row]);
+            }
+            minPrefixes[block] = minPrefix;
+        }
         Batch partitions = rows.gather(firstRows.elements(), firstRows.size());
-        return new Summary(partitions, RowHash.hashKeys(partitions, keys), minPrefixes);
+        return new Summary(partitions, RowHash.hashKeys(partitions, keys), prefixes, minPrefixes);
     }
 
-    /** Extends {@code firstRows}, the first row of each id, to {@code keyCount} ids. */
-    private static void addFirstRows(RowSelection selection, int[] ids, int keyCount, IntArrayList firstRows) {
-        for (int index = 0, nextId = firstRows.size(); nextId < keyCount; index++) {
-            if (ids[index] == nextId) {
-                firstRows.add(selection.rows()[index]);
-                nextId++;
-            }
-        }
-    }
-
-    private static long findMinimum(long[] values, int from, int to) {
-        long minimum = Long.MAX_VALUE;
-        for (int index = from; index < to; index++) {
-            minimum = Math.min(minimum, values[index]);
-        }
-        return minimum;
-    }
-
-    private Batch selectRows(Batch tableRows, long[] minPrefixes, long maxPrefix) {
-        Batch input = view.projectRows(tableRows);
-        int[] blockRows = new int[BLOCK_ROW_COUNT];
-        long[] prefixes = new long[BLOCK_ROW_COUNT];
+    private static Batch selectRows(Batch tableRows, Summary summary, long maxPrefix) {
+        long[] prefixes = summary.prefixes();
+        long[] minPrefixes = summary.minPrefixes();
         IntArrayList rows = new IntArrayList();
         for (int block = 0; block < minPrefixes.length; block++) {
-            if (minPrefixes[block] <= maxPrefix) {
-                int count = Math.min(BLOCK_ROW_COUNT, input.rowCount() - block * BLOCK_ROW_COUNT);
-                for (int index = 0; index < count; index++) {
-                    blockRows[index] = block * BLOCK_ROW_COUNT + index;
-                }
-                order.computePrefixes(input, blockRows, count, prefixes);
-                for (int index = 0; index < count; index++) {
-                    if (prefixes[index] <= maxPrefix) {
-                        rows.add(blockRows[index]);
-                    }
+            int end = minPrefixes[block] > maxPrefix ? 0 : Math.min(prefixes.length, (block + 1) * BLOCK_ROW_COUNT);
+            for (int row = block * BLOCK_ROW_COUNT; row < end; row++) {
+                if (prefixes[row] <= maxPrefix) {
+                    rows.add(row);
                 }
             }
         }

@@ -1,7 +1,6 @@
 package org.australis.engine.state;
 
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,17 +43,20 @@ public final class BatchChunks {
         emitChunks(batch, chunk -> DividedBatchCodec.writeBatch(writer, chunk));
     }
 
-    /** Decodes several chunks twice, so that they are not all in memory beside their concatenation. */
+    /** Decodes the chunks twice, so that they are not all in memory beside their concatenation. */
     public static Batch readBatch(WireReader reader) {
-        List<WireReader> parts = new ArrayList<>();
-        reader.readList(DividedBatchCodec::skipParts).forEach(parts::addAll);
-        if (parts.size() == 1) {
-            return readChunk(parts.getFirst());
-        }
+        List<WireReader> parts = reader.readList(DividedBatchCodec::skipParts).stream()
+                .flatMap(List::stream)
+                .toList();
         return Batch.concatenate(new AbstractList<Batch>() {
             @Override
             public Batch get(int index) {
-                return readChunk(parts.get(index).duplicate());
+                Batch part = DividedBatchCodec.readBatch(parts.get(index).duplicate());
+                if (part.rowCount() > MAX_CHUNK_ROW_COUNT) {
+                    throw reader.createError(
+                            "a chunk has " + part.rowCount() + " rows, above the limit of " + MAX_CHUNK_ROW_COUNT);
+                }
+                return part;
             }
 
             @Override
@@ -62,15 +64,6 @@ public final class BatchChunks {
                 return parts.size();
             }
         });
-    }
-
-    private static Batch readChunk(WireReader reader) {
-        Batch chunk = DividedBatchCodec.readBatch(reader);
-        if (chunk.rowCount() > MAX_CHUNK_ROW_COUNT) {
-            throw reader.createError(
-                    "a chunk has " + chunk.rowCount() + " rows, above the limit of " + MAX_CHUNK_ROW_COUNT);
-        }
-        return chunk;
     }
 
     /** Returns the rows whose indexes satisfy {@code predicate}, which is {@code batch} itself if all do. */

@@ -31,20 +31,17 @@ public final class CalcOperator implements StatelessOperator {
     private final Program program;
     private final ErrorCounter errors = new ErrorCounter();
     private final @Nullable AdaptiveFilter filter;
-    private final @Nullable SelectionBuffer buffer;
 
     private record Program(
             @Nullable CompiledCondition predicate,
             List<CompiledProjection> projections,
             int[] inputColumns,
             boolean isPassThrough,
-            boolean isOutputRetained,
-            boolean joinsSelections) {}
+            boolean isOutputRetained) {}
 
     private CalcOperator(Program program) {
         this.program = program;
         this.filter = program.predicate() == null ? null : program.predicate().createFilter(errors);
-        this.buffer = program.joinsSelections() ? new SelectionBuffer(program.inputColumns()) : null;
     }
 
     /**
@@ -52,11 +49,6 @@ public final class CalcOperator implements StatelessOperator {
      * {@code isOutputRetained}, an output batch is valid only until its consumer returns.
      */
     public static Supplier<Operator> compile(PlanNode.Calc node, boolean isOutputRetained) {
-        return compile(node, isOutputRetained, false);
-    }
-
-    /** If {@code joinsSelections}, the few rows that pass of several batches of a table are emitted together, by the next boundary. */
-    public static Supplier<Operator> compile(PlanNode.Calc node, boolean isOutputRetained, boolean joinsSelections) {
         Expression predicate = node.predicate();
         List<CompiledProjection> projections =
                 node.projections().stream().map(CompiledProjection::new).toList();
@@ -68,8 +60,7 @@ public final class CalcOperator implements StatelessOperator {
                         .distinct()
                         .toArray(),
                 projections.stream().allMatch(CompiledProjection::isPassThrough),
-                isOutputRetained,
-                joinsSelections);
+                isOutputRetained);
         return () -> new CalcOperator(program);
     }
 
@@ -78,27 +69,8 @@ public final class CalcOperator implements StatelessOperator {
         if (filter == null) {
             emitAllRows(batch, output);
         } else {
-            boolean isCopied = !(program.isPassThrough() && output instanceof SelectionReader);
-            filter.selectBlocks(batch, selection -> {
-                if (buffer == null || !isCopied || !buffer.tryAddRows(batch, selection)) {
-                    emitJoinedRows(output);
-                    emitSelectedRows(batch, selection.rows(), selection.count(), output);
-                } else if (buffer.isFull()) {
-                    emitJoinedRows(output);
-                }
-            });
-        }
-    }
-
-    @Override
-    public void advance(long boundary, Consumer<Batch> output) {
-        emitJoinedRows(output);
-    }
-
-    private void emitJoinedRows(Consumer<Batch> output) {
-        Batch rows = buffer == null ? Batch.EMPTY : buffer.takeRows();
-        if (!rows.isEmpty()) {
-            emitAllRows(rows, output);
+            filter.selectBlocks(
+                    batch, selection -> emitSelectedRows(batch, selection.rows(), selection.count(), output));
         }
     }
 

@@ -9,20 +9,16 @@ import static org.australis.engine.expression.TestExpressions.createFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Function;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
-import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.OperatorHarness;
 import org.australis.engine.operator.TestRow;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.ScalarFunction;
-import org.australis.engine.state.RowSelection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,43 +44,6 @@ class StatelessOperatorTest {
         Batch actual =
                 OperatorHarness.verifyContract(CalcOperator.compile(node, true), 1, TestRow.toBatch(SCHEMA, rows));
         OperatorHarness.assertSameRows(actual, TestRow.toBatch(SCHEMA, expected));
-    }
-
-    @Test
-    void calcOfAScanJoinsSmallSelections() {
-        PlanNode.Calc calc =
-                createFilter(INPUT, createCondition(ScalarFunction.LESS, createColumn(SCHEMA, "n"), 3), "n");
-        Batch rows = TestRow.toBatch(SCHEMA, drawRows(100));
-        Batch tableRows = new Batch(rows.rowCount(), rows.getLongs(0), rows.columns());
-        Operator joining = CalcOperator.compile(calc, true, true).get();
-        List<Batch> expected = new ArrayList<>();
-        List<Batch> actual = new ArrayList<>();
-
-        for (int index = 0; index < 100; index++) {
-            CalcOperator.compile(calc, true).get().accept(0, tableRows, expected::add);
-            joining.accept(0, tableRows, actual::add);
-        }
-        joining.advance(Timestamps.END, actual::add);
-
-        OperatorHarness.assertSameRows(Batch.concatenate(actual), Batch.concatenate(expected));
-        assertThat(actual).hasSizeBetween(2, 10).allMatch(batch -> batch.rowCount() < 1200);
-    }
-
-    @Test
-    void selectionBufferRejectsOtherTypesAndText() {
-        long[] times = {1};
-        Function<Column, Batch> createBatch =
-                column -> new Batch(1, times, new Column[] {new Column.Longs(times, null), column});
-        SelectionBuffer buffer = new SelectionBuffer(new int[] {1});
-        RowSelection row = RowSelection.selectFirst(1);
-
-        assertThat(buffer.tryAddRows(createBatch.apply(new Column.Bytes(new int[2], new byte[0], null)), row))
-                .isFalse();
-        assertThat(buffer.tryAddRows(createBatch.apply(new Column.Ints(new int[1], null)), row))
-                .isTrue();
-        assertThat(buffer.tryAddRows(createBatch.apply(new Column.Doubles(new double[1], null)), row))
-                .isFalse();
-        assertThat(buffer.takeRows().rowCount()).isOne();
     }
 
     @Test

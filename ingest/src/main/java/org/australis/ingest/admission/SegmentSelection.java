@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
-import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
@@ -35,8 +34,7 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
             return new SegmentSelection(source, source, new MemberMessage.Details("", new BitSet(), hole));
         }
         BitSet abandonedRows = findAbandonedRows(logged, store.getColumns(), source);
-        SegmentRows remainder =
-                removeRows(source, abandonedRows, store.getColumns().getTable());
+        SegmentRows remainder = removeRows(source, abandonedRows);
         BitSet activeStreams = (BitSet) extent.streams().clone();
         BitSet pausedStreams = findPausedStreams(logged, extent);
         activeStreams.andNot(pausedStreams);
@@ -121,7 +119,7 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
         return abandonedRows;
     }
 
-    private static SegmentRows removeRows(SegmentRows source, BitSet removedRows, TableDefinition table) {
+    private static SegmentRows removeRows(SegmentRows source, BitSet removedRows) {
         if (removedRows.isEmpty()) {
             return source;
         }
@@ -132,9 +130,6 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
             return indexes.length == 0 ? Batch.EMPTY : range.gather(indexes, indexes.length);
         });
         LogEntry.Segment extent = source.segment();
-        return SegmentRows.encode(
-                LogEntry.Segment.describe(
-                        extent.streams(), extent.from(), extent.to(), rows, table.countInitialColumns()),
-                rows);
+        return SegmentRows.encode(LogEntry.Segment.describe(extent.streams(), extent.from(), extent.to(), rows), rows);
     }
 }

@@ -89,8 +89,7 @@ final class SegmentValidator {
             checkStreamsAndTimes(range, firstStream);
             checkedRowCount += range.rowCount();
         }
-        LogEntry.Segment segment =
-                LogEntry.Segment.describe(streams, message.from(), message.to(), rows, table.countInitialColumns());
+        LogEntry.Segment segment = LogEntry.Segment.describe(streams, message.from(), message.to(), rows);
         byte[] encodedRows = changed ? rows.encodeRows() : message.rows();
         requireSize(encodedRows.length);
         return new SegmentRows(segment, rows, EncodedEntry.encode(segment, encodedRows));
@@ -174,14 +173,9 @@ final class SegmentValidator {
     }
 
     private void checkColumnTypes(Batch rows) {
-        int columnCount = rows.columns().length;
-        if (columnCount < table.countInitialColumns()
-                || columnCount > table.schema().size()) {
-            String cause = describeError("its rows have " + columnCount + " columns; expected "
+        if (rows.columns().length != table.schema().size()) {
+            throw createError("its rows have " + rows.columns().length + " columns; expected "
                     + table.schema().size());
-            throw columnCount > table.schema().size()
-                    ? new UnknownColumnException(cause, columnCount)
-                    : AustralisException.invalid(cause);
         }
         for (int column = 0; column < rows.columns().length; column++) {
             DataType type = table.schema().getType(column);

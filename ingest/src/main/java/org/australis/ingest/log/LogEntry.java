@@ -68,10 +68,10 @@ public sealed interface LogEntry {
             long digest)
             implements LogEntry {
         public static Segment describe(BitSet streams, long from, long to, Batch rows) {
-            return describe(streams, from, to, BatchRanges.wrapBatch(rows), rows.columns().length);
+            return describe(streams, from, to, BatchRanges.wrapBatch(rows));
         }
 
-        public static Segment describe(BitSet streams, long from, long to, BatchRanges ranges, int initialColumnCount) {
+        public static Segment describe(BitSet streams, long from, long to, BatchRanges ranges) {
             long firstRowTime = Timestamps.END;
             long rowsEnd = Timestamps.BEGINNING;
             int rowCount = 0;
@@ -82,7 +82,7 @@ public sealed interface LogEntry {
                     rowsEnd = Math.max(rowsEnd, rows.times()[row] + 1);
                 }
                 rowCount += rows.rowCount();
-                digest += RowHash.computeDigest(rows, initialColumnCount);
+                digest += RowHash.computeDigest(rows);
             }
             return new Segment(streams, from, to, false, rowCount, firstRowTime, rowsEnd, digest);
         }

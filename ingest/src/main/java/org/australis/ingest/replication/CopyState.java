@@ -1,6 +1,6 @@
 package org.australis.ingest.replication;
 
-/** Whether a copy has every entry that its node has acknowledged. See docs/operators/restore.md. */
+/** Whether a copy has every entry that its node has acknowledged. See docs/restore.md. */
 public enum CopyState {
     /** The boot memory, a current copy or a commit of this process has proved it. */
     CURRENT,

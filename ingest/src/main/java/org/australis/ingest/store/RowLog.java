@@ -93,7 +93,7 @@ final class RowLog {
                 rows.get().visitSlices(part.from(), part.to(), slice -> {
                     Batch selected = columns.selectRows(segment, slice, part);
                     rowCount += selected.rowCount();
-                    digest += RowHash.computeDigest(selected, columns.getTable().countInitialColumns());
+                    digest += RowHash.computeDigest(selected);
                 });
             }
         }

@@ -34,13 +34,6 @@ public record SegmentRows(LogEntry.Segment segment, BatchRanges rows, EncodedEnt
             return encode(LogEntry.Segment.createEmpty(part.streams(), part.from(), part.to(), true), Batch.EMPTY);
         }
         BatchRanges partRows = rows.mapRanges((range, _) -> columns.selectRows(segment, range, part));
-        return encode(
-                LogEntry.Segment.describe(
-                        part.streams(),
-                        part.from(),
-                        part.to(),
-                        partRows,
-                        columns.getTable().countInitialColumns()),
-                partRows);
+        return encode(LogEntry.Segment.describe(part.streams(), part.from(), part.to(), partRows), partRows);
     }
 }

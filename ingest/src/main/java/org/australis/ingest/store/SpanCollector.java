@@ -58,8 +58,7 @@ final class SpanCollector {
         Batch selectedRows = columns.selectRows(segment, slice, span);
         if (!selectedRows.isEmpty()) {
             memory.addRows(selectedRows);
-            rows.add(new PartitionView.StreamRows(
-                    segment.streams(), selectedRows.conformTo(columns.getTable().schema())));
+            rows.add(new PartitionView.StreamRows(segment.streams(), selectedRows));
         }
     }
 

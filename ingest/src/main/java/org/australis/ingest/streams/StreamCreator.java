@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Adds streams to a table, at boundaries that no consumer can have passed. A stream exists once the catalog lists it, and
  * only then does its primary log it. If a query reads the table, that transaction resolves a fence, which has limited
- * the stable output of every query that matches a new stream. See docs/internals/ingest.md#streams.
+ * the stable output of every query that matches a new stream. See docs/ingest.md#streams.
  */
 public final class StreamCreator {
     private static final Logger LOG = LoggerFactory.getLogger(StreamCreator.class);

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
@@ -122,36 +121,25 @@ public final class AdminService {
     }
 
     private CompletableFuture<SqlResponse> coordinateSql(SqlRequest request, ScriptGuard guard) {
-        return parseScript(request).thenCompose(statements -> runStatements(request, statements, guard));
-    }
-
-    private CompletableFuture<SqlResponse> runStatements(
-            SqlRequest request, List<Statement> statements, ScriptGuard guard) {
-        AdminMethods.ApplyOptions options = request.applyOptions();
-        return options == null
-                ? scriptRunner.runScript(statements, guard)
-                : scriptRunner.applyDefinitions(statements, options.isDryRun(), guard);
+        return parseScript(request).thenCompose(statements -> scriptRunner.runScript(statements, guard));
     }
 
     private CompletableFuture<SqlResponse> executeSql(SqlRequest request, ScriptGuard guard) {
         return parseScript(request)
                 .thenApply(statements -> requirePermitted(statements, guard.getTokenHash()))
                 .thenCompose(statements -> statements.stream().noneMatch(ScriptRunner::needsCoordinator)
-                        ? runStatements(request, statements, guard)
+                        ? scriptRunner.runScript(statements, guard)
                         : selectCoordinator().thenCompose(coordinator -> {
                             guard.requireRecentArrival();
                             return coordinator.equals(endpoint.name())
-                                    ? runStatements(request, statements, guard)
+                                    ? scriptRunner.runScript(statements, guard)
                                     : RemoteScript.execute(
                                             endpoint,
                                             coordinator,
                                             COORDINATE_SQL,
-                                            requestId -> new SqlRequest(
-                                                    requestId,
-                                                    request.sql(),
-                                                    guard.getTokenHash(),
-                                                    request.knownVersions(),
-                                                    request.applyOptions()),
+                                            request.sql(),
+                                            guard.getTokenHash(),
+                                            request.knownVersions(),
                                             guard.getCallerCheck());
                         }));
     }
@@ -174,11 +162,7 @@ public final class AdminService {
     }
 
     private CompletableFuture<List<Statement>> parseScript(SqlRequest request) {
-        AdminMethods.ApplyOptions options = request.applyOptions();
-        return endpoint.scheduler()
-                .offload(() -> options == null
-                        ? StatementParser.parseScript(request.sql())
-                        : DefinitionFiles.parseDefinitions(request.sql(), options.files()));
+        return endpoint.scheduler().offload(() -> StatementParser.parseScript(request.sql()));
     }
 
     /** Falls back to this node, where the statements that need no leader still work. */
@@ -210,22 +194,11 @@ public final class AdminService {
                 () -> committer.commitDraft(draft -> {
                     endpoint.authenticator()
                             .requireValidToken(resolveTokenHash(caller.principal(), request.tokenHash()));
-                    return caller.check()
-                            .requireWaiting()
-                            .thenCompose(_ ->
-                                    endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft)))
-                            .thenCompose(outcome -> replaceReaders(outcome, draft));
+                    return endpoint.scheduler()
+                            .offload(() -> ReferenceTableLoader.loadTable(request, draft))
+                            .thenCompose(
+                                    response -> caller.check().requireWaiting().thenApply(_ -> response));
                 }));
-    }
-
-    private CompletableFuture<SqlResponse> replaceReaders(ReferenceTableLoader.Outcome outcome, CatalogDraft draft) {
-        CompletableFuture<List<String>> readerMessages = outcome.hasNewVersion()
-                ? new ReferenceReaders(endpoint, catalog, draft, outcome.table()).replaceReaders()
-                : CompletableFuture.completedFuture(List.of());
-        return readerMessages.thenApply(messages -> new SqlResponse(Stream.concat(
-                        Stream.of("loaded " + outcome.rowCount() + " rows into " + outcome.table()), messages.stream())
-                .map(StatementResults::createMessage)
-                .toList()));
     }
 
     private CompletableFuture<TableDescription> describeTable(Principal caller, NameRequest request) {

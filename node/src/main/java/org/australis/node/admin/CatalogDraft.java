@@ -14,7 +14,6 @@ import org.australis.catalog.metadata.ReleasedNameEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
-import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.QueryPlanner;
@@ -51,25 +50,6 @@ final class CatalogDraft implements SqlCatalog {
 
     CatalogSnapshot getSnapshot() {
         return state;
-    }
-
-    /** Returns the catalog as it would be without one entry. The draft does not change. */
-    CatalogSnapshot getSnapshotWithout(CatalogKind<?> kind, String name) {
-        Transaction change = Transaction.create();
-        change.delete(kind, name);
-        return Objects.requireNonNull(state.apply(change));
-    }
-
-    /** Returns a draft with the same content, which will not be submitted. */
-    CatalogDraft createPreview() {
-        return new CatalogDraft(state);
-    }
-
-    void requireUnusedName(String name) {
-        if (findTable(name) != null || findViewText(name) != null) {
-            throw new AustralisException(
-                    AustralisException.Code.CONFLICT, "a table or view named '" + name + "' already exists");
-        }
     }
 
     long getNextQueryId() {

@@ -102,7 +102,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
                 plan.scans().stream().map(QueryPlan.Scan::table).toList(),
                 plan.stages().stream().map(QueryPlan.Stage::inputs).toList(),
                 plan.stages().stream().map(QueryPlan.Stage::partitionCount).toList(),
-                ReferenceBinding.unbindRows(plan).referenceTables());
+                plan.referenceTables());
     }
 
     /** Returns everything that determines the result time of a row, operator by operator. */
@@ -130,9 +130,9 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
         return Stream.concat(parameters, node.inputs().stream().flatMap(PlanComparison::streamTimeParameters));
     }
 
-    /** Omits the versions of reference tables, and what earlier releases did not store and does not affect the output. */
+    /** Omits what earlier releases did not store, and does not affect the output. */
     private static JsonNode convertToTree(QueryPlan plan) {
-        ObjectNode tree = Json.MAPPER.valueToTree(ReferenceBinding.unbindRows(plan));
+        ObjectNode tree = Json.MAPPER.valueToTree(plan);
         return tree.without("start_duration");
     }
 

@@ -39,9 +39,6 @@ final class QueryCreator {
     String createQuery(Statement.CreateQuery statement, InputTimes inputTimes) {
         String name = statement.name();
         QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, name);
-        if (existing != null && !existing.dropped() && statement.onExisting() == Statement.OnExisting.SKIP) {
-            return "query " + name + " already exists";
-        }
         if (existing != null) {
             throw statement
                     .position()
@@ -64,7 +61,6 @@ final class QueryCreator {
         statement.position().locateErrors(() -> {
             draft.putEntry(QueryEntry.KIND, name, query);
             draft.markPlanCurrent(query);
-            putPlacementOptions(draft, statement);
             List<KeyTolerance> tolerances =
                     statement.options().resolveKeyTolerances(query.plan().schema());
             if (!tolerances.isEmpty()) {
@@ -99,8 +95,7 @@ final class QueryCreator {
 
     private QueryEntry planQuery(Statement.CreateQuery statement, StartOption startOption, InputTimes inputTimes) {
         QueryOptions options = statement.options();
-        QueryPlan plan = ReferenceBinding.bindCurrentRows(
-                QueryPlanner.plan(statement.select(), draft, options.plannerOptions()), draft.getSnapshot());
+        QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
         List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);
@@ -136,22 +131,14 @@ final class QueryCreator {
         }
         return placer.placeQuery(
                 plan,
-                toPlacementOptions(options),
+                new PlacementOptions(
+                        options.maxDelayNanos(),
+                        options.replicaCount(),
+                        options.regions(),
+                        options.plannerOptions().placement()),
                 plan.scans().stream()
                         .map(scan -> ScanStreams.resolve(scan, draft.getSnapshot()))
                         .toList());
-    }
-
-    static void putPlacementOptions(CatalogDraft draft, Statement.CreateQuery statement) {
-        draft.putCompanionEntry(PlacementOptions.KIND, statement.name(), toPlacementOptions(statement.options()));
-    }
-
-    static PlacementOptions toPlacementOptions(QueryOptions options) {
-        return new PlacementOptions(
-                options.maxDelayNanos(),
-                options.replicaCount(),
-                options.regions(),
-                options.plannerOptions().placement());
     }
 
     private void requireLoadedReferenceTables(QueryPlan plan) {

@@ -2,8 +2,6 @@ package org.australis.node.admin;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
@@ -56,12 +54,7 @@ final class QueryExplainer {
             List<String> nodeLines = IntStream.range(0, partitions.size())
                     .mapToObj(partition ->
                             (partitions.size() == 1 ? "  nodes: " : "  nodes of partition " + (partition + 1) + ": ")
-                                    + String.join(", ", partitions.get(partition))
-                                    + stage.changes().stream()
-                                            .filter(change -> change.partition() == partition)
-                                            .map(change -> "; " + change.node() + " is "
-                                                    + change.kind().name().toLowerCase(Locale.ROOT))
-                                            .collect(Collectors.joining()))
+                                    + String.join(", ", partitions.get(partition)))
                     .toList();
             appendStep(lines, PlanDescriber.describeStage(plan, index), stage.deadlineNanos(), nodeLines);
         }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
@@ -56,42 +57,32 @@ final class QueryReplacer {
 
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
-                .offload(() -> keepsRunningVersion(statement, oldVersion, draft)
-                        ? Optional.<QueryEntry>empty()
-                        : Optional.of(creator.planReplacement(statement, oldVersion)))
-                .thenCompose(candidate -> candidate.isEmpty()
-                        ? CompletableFuture.completedFuture(keepVersion(oldVersion, draft))
-                        : putSuccessor(statement, oldVersion, candidate.get(), draft));
+                .offload(() -> creator.planReplacement(statement, oldVersion))
+                .thenCompose(candidate -> keepsRunningVersion(statement, oldVersion, candidate, draft)
+                        ? CompletableFuture.completedFuture(
+                                "query " + oldVersion.name() + " is unchanged, and keeps its state and its nodes")
+                        : putSuccessor(statement, oldVersion, candidate, draft));
     }
 
-    /**
-     * Returns whether {@code statement} repeats the definition of {@code oldVersion}, and has no other effect. While an earlier version
-     * is unfinished, it may still move a future boundary to the present, unless that loses state.
-     */
-    private boolean keepsRunningVersion(Statement.CreateQuery statement, QueryEntry oldVersion, CatalogDraft draft) {
+    /** Returns whether a new version would only lose the state of {@code oldVersion}, which runs the same plan with the same options. */
+    private boolean keepsRunningVersion(
+            Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, CatalogDraft draft) {
         CatalogSnapshot snapshot = draft.getSnapshot();
-        QueryComparison comparison = new QueryComparison(statement, oldVersion, draft);
-        boolean losesState = oldVersion.plan().hasStartDependentState()
-                && resolveEarliestStart(draft.createPreview(), oldVersion.plan()) > oldVersion.start();
-        return statement.options().boundary().isEmpty()
-                && !(statement.options().start() instanceof StartOption.At)
-                && oldVersion.listProducers(snapshot).stream()
-                        .noneMatch(producer -> hasFailed(snapshot, producer)
-                                || (producer.id() != oldVersion.id()
-                                        && !producer.dropped()
-                                        && !producer.hasEmptySpan()
-                                        && !losesState))
-                && comparison.hasSameChains(endpoint.config())
-                && comparison.hasSameComputation();
+        List<String> regions = oldVersion.stages().getFirst().replicasByPartition().getFirst().stream()
+                .map(node -> endpoint.config().getNode(node).region())
+                .toList();
+        return losesState(oldVersion, candidate)
+                && statement.options().boundary().isEmpty()
+                && PlanComparison.arePlansEqual(oldVersion.plan(), candidate.plan())
+                && oldVersion.maxDelayNanos() == candidate.maxDelayNanos()
+                && oldVersion.retentionNanos() == candidate.retentionNanos()
+                && regions.size() == candidate.listOutputNodes().size()
+                && regions.containsAll(statement.options().regions())
+                && PlanCheckEntry.findProblem(snapshot, oldVersion).isEmpty()
+                && oldVersion.listProducers(snapshot).stream().noneMatch(producer -> hasFailed(snapshot, producer));
     }
 
-    /** It writes the entry again, so that {@link ScriptGuard} refuses an earlier statement that is still delayed. */
-    private static String keepVersion(QueryEntry version, CatalogDraft draft) {
-        draft.putEntry(QueryEntry.KIND, version.name(), version);
-        return "query " + version.name() + " is unchanged, and keeps its state and its nodes";
-    }
-
-    static boolean losesState(QueryEntry oldVersion, QueryEntry candidate) {
+    private static boolean losesState(QueryEntry oldVersion, QueryEntry candidate) {
         return candidate.start() > oldVersion.start()
                 && candidate.plan().hasStartDependentState()
                 && !hasRequestedStart(candidate);
@@ -217,7 +208,7 @@ final class QueryReplacer {
                 draft.allocateQueryId(),
                 oldVersion.name(),
                 oldVersion.sql(),
-                ReferenceBinding.bindCurrentRows(plan, draft.getSnapshot()),
+                plan,
                 oldVersion.keyColumns(),
                 resolveEarliestStart(draft, plan),
                 oldVersion.maxDelayNanos(),
@@ -297,7 +288,7 @@ final class QueryReplacer {
                 .locateErrors(() -> InputTimes.requireRetainedStart(option.timestamp(), earliestStart, retainedFrom));
     }
 
-    static long resolveEarliestStart(CatalogDraft draft, QueryPlan plan) {
+    private static long resolveEarliestStart(CatalogDraft draft, QueryPlan plan) {
         return new InputTimes().resolveStart(new StartOption.Earliest(), plan, draft);
     }
 
@@ -305,7 +296,7 @@ final class QueryReplacer {
         return candidate.span().inputFrom() != Timestamps.BEGINNING;
     }
 
-    static boolean hasFailed(CatalogSnapshot snapshot, QueryEntry version) {
+    private static boolean hasFailed(CatalogSnapshot snapshot, QueryEntry version) {
         return QueryFailures.read(snapshot, version).findQueryFailure() != null;
     }
 
@@ -424,11 +415,12 @@ final class QueryReplacer {
         }
     }
 
-    static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
+    private static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
         return !QueryFence.hasEmptyScan(snapshot, version) && !fence.limitsQuery(snapshot, version);
     }
 
-    static long putVersionsAtFence(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence) {
+    private static long putVersionsAtFence(
+            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence) {
         boolean hasEmptyScan = QueryFence.hasEmptyScan(draft.getSnapshot(), oldVersion);
         if (hasOnlyClosedStreams(draft.getSnapshot(), oldVersion, fence)) {
             throw createRefusal(oldVersion, "all of its streams are closed, so its record has ended");

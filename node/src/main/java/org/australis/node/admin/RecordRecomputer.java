@@ -8,7 +8,6 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.RecordEndEntry;
-import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.io.Futures;
@@ -134,8 +133,6 @@ public final class RecordRecomputer implements LostRecordHandler {
         long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft);
         if ((version.isRepair() && !version.continuesFailedVersion())
                 || !hasKnownStreams(draft.getSnapshot(), version)
-                || version.plan().referenceTables().stream()
-                        .anyMatch(name -> draft.getSnapshot().getEntryVersion(ReferenceTableEntry.KIND, name) == 0)
                 || (earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan()))) {
             return null;
         }

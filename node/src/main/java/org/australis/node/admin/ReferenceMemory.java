@@ -10,7 +10,6 @@ import java.util.Set;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
-import org.australis.catalog.metadata.ReferenceVersionEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.BatchCodec;
@@ -54,9 +53,7 @@ final class ReferenceMemory {
             return;
         }
         Set<Index> indexes = new HashSet<>();
-        snapshot.list(QueryEntry.KIND).stream()
-                .filter(query -> query.holdsInput(snapshot))
-                .forEach(query -> indexes.addAll(findIndexes(query.plan())));
+        snapshot.list(QueryEntry.KIND).forEach(query -> indexes.addAll(findIndexes(query.plan())));
         if (indexes.addAll(addedIndexes)) {
             List<String> tables = indexes.stream()
                     .filter(index -> index.valueKey() == null)
@@ -70,7 +67,7 @@ final class ReferenceMemory {
                     tables.stream()
                             .distinct()
                             .mapToLong(table -> estimateTableBytes(
-                                    snapshot.get(TableEntry.KIND, ReferenceVersionEntry.parseTableName(table))
+                                    snapshot.get(TableEntry.KIND, table)
                                             .definition()
                                             .schema(),
                                     snapshot.get(ReferenceTableEntry.KIND, table)
@@ -78,7 +75,7 @@ final class ReferenceMemory {
                                     Collections.frequency(tables, table),
                                     Collections.frequency(valueIndexTables, table)))
                             .sum(),
-                    "the reference tables of all running and finishing queries, with an index for each set of join keys,");
+                    "the reference tables of all queries that are not purged, with an index for each set of join keys,");
         }
     }
 

@@ -10,20 +10,19 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
-import org.australis.catalog.metadata.ReferenceVersionEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.catalog.metadata.ViewEntry;
-import org.australis.catalog.placement.PlacementOptions;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.sql.QueryPlanner;
+import org.australis.sql.ViewDescription;
 import org.australis.sql.statement.Statement;
-import org.australis.sql.statement.TableChanges;
 
-/** Applies the statements on tables, each DROP, and ALTER QUERY ... RESUME to a draft. Each returns its message. */
+/** Applies the statements on tables and views, ALTER QUERY and DROP QUERY, to a draft. Each returns its message. */
 final class SchemaEditor {
     private final CatalogDraft draft;
     private final ClusterConfig config;
@@ -37,9 +36,11 @@ final class SchemaEditor {
 
     /** Applies a statement completely or not at all. */
     String applyStatement(Statement statement) {
-
+        if (statement instanceof Statement.CreateView view) {
+            return createView(view);
+        }
         return statement.position().locateErrors(() -> switch (statement) {
-            case Statement.CreateTable table -> createTable(table);
+            case Statement.CreateTable table -> createTable(table.definition());
             case Statement.ResumeQuery resume -> resumeQuery(resume.name());
             case Statement.AlterTable change -> alterTable(change);
             case Statement.DropQuery drop -> dropQuery(drop);
@@ -49,32 +50,37 @@ final class SchemaEditor {
         });
     }
 
-    private String createTable(Statement.CreateTable statement) {
-        TableDefinition definition = statement.definition();
-        if (statement.onExisting() == Statement.OnExisting.SKIP && draft.findTable(definition.name()) != null) {
-            return "table " + definition.name() + " already exists";
-        }
-        draft.requireUnusedName(definition.name());
+    private String createTable(TableDefinition definition) {
+        requireUnusedName(definition.name());
         draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
         draft.putCompanionEntry(TableIdentityEntry.KIND, definition.name(), new TableIdentityEntry(wallNanos));
         return "created table " + definition.name();
     }
 
     private String alterTable(Statement.AlterTable change) {
-        String name = change.table();
-        TableEntry table = draft.getSnapshot().get(TableEntry.KIND, name);
-        TableDefinition definition = TableChanges.applyChange(table.definition(), change);
-        if (definition.equals(table.definition())) {
-            return "table " + name + " is unchanged";
+        TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
+        if (table.definition().reference()) {
+            throw AustralisException.invalid("'" + change.table() + "' is a reference table, which has no event time");
         }
-        TableEntry altered = new TableEntry(definition, table.membershipVersion(), table.streams());
-        if (!change.addedColumns().isEmpty()) {
-            CatalogDraft preview = draft.createPreview();
-            preview.putEntry(TableEntry.KIND, name, altered);
-            ViewEditor.requireValidReaders(name, preview);
-        }
-        draft.putEntry(TableEntry.KIND, name, altered);
-        return "altered table " + name;
+        draft.putEntry(
+                TableEntry.KIND,
+                change.table(),
+                new TableEntry(
+                        table.definition().withOptions(change.options()), table.membershipVersion(), table.streams()));
+        return "altered table " + change.table();
+    }
+
+    private String createView(Statement.CreateView view) {
+        // The planner's errors have their own, more exact position.
+        ViewDescription description = QueryPlanner.validateView(view.select(), draft);
+        return view.position().locateErrors(() -> {
+            requireUnusedName(view.name());
+            draft.putEntry(
+                    ViewEntry.KIND,
+                    view.name(),
+                    new ViewEntry(view.name(), view.select().text(), description.dependencies()));
+            return "created view " + view.name();
+        });
     }
 
     private String resumeQuery(String name) {
@@ -126,7 +132,6 @@ final class SchemaEditor {
                 VersionEntries.deleteVersion(draft.getSnapshot(), version, draft::deleteEntry);
             }
             draft.deleteEntry(QueryIdentityEntry.KIND, drop.name());
-            draft.deleteEntry(PlacementOptions.KIND, drop.name());
             draft.releaseName(QueryEntry.KIND, drop.name(), PurgeConfirmer.listRecordNodes(config, versions));
             return "dropped query " + drop.name() + " and purged its record";
         }
@@ -166,7 +171,7 @@ final class SchemaEditor {
         }
         requireNoDependentView(name);
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-            if (ReferenceBinding.readsTable(query.plan(), name)
+            if (query.plan().referenceTables().contains(name)
                     || query.plan().scans().stream()
                             .anyMatch(scan -> scan.table().equals(name))) {
                 throw new AustralisException(
@@ -176,11 +181,15 @@ final class SchemaEditor {
         }
         draft.deleteEntry(TableEntry.KIND, name);
         draft.deleteEntry(TableIdentityEntry.KIND, name);
-        ReferenceTableLoader.listStoredRows(snapshot, name)
-                .forEach(rowsName -> draft.deleteEntry(ReferenceTableEntry.KIND, rowsName));
-        draft.deleteEntry(ReferenceVersionEntry.KIND, name);
+        draft.deleteEntry(ReferenceTableEntry.KIND, name);
         draft.releaseName(TableEntry.KIND, name, List.of());
         return "dropped table " + name;
+    }
+
+    private void requireUnusedName(String name) {
+        if (draft.findTable(name) != null || draft.findViewText(name) != null) {
+            throw new AustralisException(Code.CONFLICT, "a table or view named '" + name + "' already exists");
+        }
     }
 
     private void requireNoDependentView(String name) {

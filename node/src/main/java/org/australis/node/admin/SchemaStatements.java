@@ -48,13 +48,12 @@ final class SchemaStatements {
                 .filter(Statement.CreateQuery.class::isInstance)
                 .map(statement -> ((Statement.CreateQuery) statement).options().start())
                 .toList();
-        CompletableFuture<Set<String>> probe =
-                starts.isEmpty() && statements.stream().noneMatch(Statement.AlterQuery.class::isInstance)
-                        ? CompletableFuture.completedFuture(Set.of())
-                        : new NodeProbe(endpoint)
-                                .findUnreachableNodes(endpoint.config().nodes().stream()
-                                        .map(ClusterConfig.Node::name)
-                                        .toList());
+        CompletableFuture<Set<String>> probe = starts.isEmpty()
+                ? CompletableFuture.completedFuture(Set.of())
+                : new NodeProbe(endpoint)
+                        .findUnreachableNodes(endpoint.config().nodes().stream()
+                                .map(ClusterConfig.Node::name)
+                                .toList());
         return guard.commitDraft(committer, statements, draft -> {
             if (statements.getFirst() instanceof Statement.CreateQuery query && query.orReplace()) {
                 QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, query.name());
@@ -84,7 +83,6 @@ final class SchemaStatements {
                                 unreachableNodes -> replacer.replaceQuery(statement, latest, draft, unreachableNodes))
                         .thenApply(message -> {
                             skipped.putDrains(draft);
-                            QueryCreator.putPlacementOptions(draft, statement);
                             return message;
                         }));
     }
@@ -96,16 +94,11 @@ final class SchemaStatements {
         QueryCreator queryCreator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         List<StatementResult> results = new ArrayList<>();
         try {
-            while (results.size() < statements.size()) {
-                List<Statement> remaining = statements.subList(results.size(), statements.size());
-                List<String> messages = switch (remaining.getFirst()) {
-                    case Statement.CreateView _ -> ViewEditor.putViews(ViewEditor.takeGroup(remaining), draft);
-                    case Statement.CreateQuery query -> List.of(queryCreator.createQuery(query, inputTimes));
-                    case Statement.AlterQuery change ->
-                        List.of(new QueryRelocator(draft, endpoint.config(), unreachableNodes).relocateQuery(change));
-                    default -> List.of(editor.applyStatement(remaining.getFirst()));
-                };
-                messages.forEach(message -> results.add(StatementResults.createMessage(message)));
+            for (Statement statement : statements) {
+                results.add(StatementResults.createMessage(
+                        statement instanceof Statement.CreateQuery query
+                                ? queryCreator.createQuery(query, inputTimes)
+                                : editor.applyStatement(statement)));
             }
         } catch (RuntimeException exception) {
             return new Outcome(results, exception);

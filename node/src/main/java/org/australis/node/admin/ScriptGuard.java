@@ -88,7 +88,7 @@ final class ScriptGuard {
         return switch (statement) {
             case Statement.CreateQuery query -> query.orReplace();
             case Statement.CreateTable _ -> false;
-            case Statement.CreateView view -> view.onExisting() == Statement.OnExisting.REPLACE;
+            case Statement.CreateView _ -> false;
             default -> findTarget(statement) != null;
         };
     }
@@ -236,7 +236,6 @@ final class ScriptGuard {
     private static @Nullable Target findTarget(Statement statement) {
         return switch (statement) {
             case Statement.CreateQuery create -> new Target(QueryEntry.KIND, create.name());
-            case Statement.AlterQuery alter -> new Target(QueryEntry.KIND, alter.name());
             case Statement.ResumeQuery resume -> new Target(QueryEntry.KIND, resume.name());
             case Statement.DropQuery drop -> new Target(QueryEntry.KIND, drop.name());
             case Statement.CreateTable create ->

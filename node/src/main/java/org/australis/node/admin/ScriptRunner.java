@@ -2,12 +2,9 @@ package org.australis.node.admin;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.australis.catalog.CatalogState;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
@@ -38,7 +35,6 @@ final class ScriptRunner {
     private final ReplicatedCatalog catalog;
     private final RegionTopology topology;
     private final QueryAnalyzer analyzer;
-    private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
     private final ListingAdmission listingAdmission;
     private final SchemaStatements schemaStatements;
     private final StreamAdministration streams;
@@ -57,7 +53,6 @@ final class ScriptRunner {
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, purges, streams, statusFetcher);
         this.streams = streams;
-        this.statusFetcher = statusFetcher;
         this.analyzer = new QueryAnalyzer(statusFetcher);
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
     }
@@ -70,56 +65,14 @@ final class ScriptRunner {
     }
 
     CompletableFuture<SqlResponse> runScript(List<Statement> statements, ScriptGuard guard) {
-        requireChangeCount(statements);
-        return statements.stream()
-                        .anyMatch(statement ->
-                                statement instanceof Statement.Show || statement instanceof Statement.ShowCreate)
+        if (statements.stream().filter(ScriptRunner::isSchemaChange).count() > MAX_SCHEMA_CHANGE_COUNT) {
+            return CompletableFuture.failedFuture(new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a script has at most " + MAX_SCHEMA_CHANGE_COUNT + " statements on tables, views and queries"));
+        }
+        return statements.stream().anyMatch(Statement.Show.class::isInstance)
                 ? listingAdmission.runRequest(() -> runStatements(statements, guard))
                 : runStatements(statements, guard);
-    }
-
-    /** Checks all {@code definitions} before it changes anything. Returns a message for each change, and a summary. */
-    CompletableFuture<SqlResponse> applyDefinitions(List<Statement> definitions, boolean isDryRun, ScriptGuard guard) {
-        requireChangeCount(definitions);
-        return awaitMeasurements(definitions)
-                .thenCompose(_ -> readAuthorizedState(guard))
-                .thenCompose(snapshot -> {
-                    guard.requireRecentArrival();
-                    guard.recordTargets(definitions, snapshot);
-                    return endpoint.scheduler()
-                            .offload(() -> new ApplyPlanner(snapshot, endpoint.config()).planChanges(definitions));
-                })
-                .thenCompose(changes -> isDryRun
-                        ? CompletableFuture.completedFuture(changes.stream()
-                                .map(change -> StatementResults.createMessage("would " + change.description()))
-                                .toList())
-                        : runChanges(
-                                changes.stream()
-                                        .map(ApplyPlanner.Change::statement)
-                                        .toList(),
-                                guard))
-                .thenApply(results -> new SqlResponse(Stream.concat(
-                                results.stream(),
-                                Stream.of(StatementResults.createMessage((isDryRun ? "to change: " : "changed: ")
-                                        + results.size() + ", unchanged: " + (definitions.size() - results.size()))))
-                        .toList()));
-    }
-
-    private CompletableFuture<List<StatementResult>> runChanges(List<Statement> changes, ScriptGuard guard) {
-        return runAll(
-                        changes,
-                        guard,
-                        appliedCount -> appliedCount + " of " + changes.size()
-                                + " changes took effect, and another apply makes the rest")
-                .thenApply(SqlResponse::results);
-    }
-
-    private static void requireChangeCount(List<Statement> statements) {
-        if (statements.stream().filter(ScriptRunner::isSchemaChange).count() > MAX_SCHEMA_CHANGE_COUNT) {
-            throw new AustralisException(
-                    AustralisException.Code.LIMIT_EXCEEDED,
-                    "a script has at most " + MAX_SCHEMA_CHANGE_COUNT + " statements on tables, views and queries");
-        }
     }
 
     private CompletableFuture<SqlResponse> runStatements(List<Statement> statements, ScriptGuard guard) {
@@ -131,26 +84,26 @@ final class ScriptRunner {
                 })
                 : CompletableFuture.completedFuture(true);
         return baseline.thenCompose(_ -> guard.requireKnownStreams(statements, createStreamStatements(guard)))
-                .thenCompose(_ -> runAll(
-                        statements,
-                        guard,
-                        appliedCount -> "the " + (appliedCount == 1 ? "statement" : appliedCount + " statements")
-                                + " before " + statements.get(appliedCount).position() + " took effect"));
+                .thenCompose(_ -> {
+                    CompletableFuture<SqlResponse> response = new CompletableFuture<>();
+                    List<StatementResult> results = new ArrayList<>();
+                    runFrom(statements, guard, results, 0, response);
+                    return response.exceptionallyCompose(error ->
+                            CompletableFuture.failedFuture(describeAppliedPrefix(error, statements, results.size())));
+                });
     }
 
-    /** Adds to an error the text of {@code prefixFormatter} for the number of statements that have run, unless those only read. */
-    private CompletableFuture<SqlResponse> runAll(
-            List<Statement> statements, ScriptGuard guard, IntFunction<String> prefixFormatter) {
-        CompletableFuture<SqlResponse> response = new CompletableFuture<>();
-        List<StatementResult> results = new ArrayList<>();
-        runFrom(statements, guard, results, 0, response);
-        return response.exceptionallyCompose(error -> CompletableFuture.failedFuture(
-                error instanceof AustralisException cause
-                                && !statements.subList(0, results.size()).stream()
-                                        .allMatch(ScriptRunner::isReadOnly)
-                        ? new AustralisException(
-                                cause.code(), cause.getMessage() + "; " + prefixFormatter.apply(results.size()), error)
-                        : error));
+    /** Adds to {@code error} that the first {@code appliedCount} statements have taken effect, unless they only read. */
+    private static Throwable describeAppliedPrefix(Throwable error, List<Statement> statements, int appliedCount) {
+        if (!(error instanceof AustralisException cause)
+                || statements.subList(0, appliedCount).stream().allMatch(ScriptRunner::isReadOnly)) {
+            return error;
+        }
+        return new AustralisException(
+                cause.code(),
+                cause.getMessage() + "; the " + (appliedCount == 1 ? "statement" : appliedCount + " statements")
+                        + " before " + statements.get(appliedCount).position() + " took effect",
+                error);
     }
 
     private void runFrom(
@@ -211,10 +164,8 @@ final class ScriptRunner {
             case Statement.AlterSite site -> streamStatements.alterSite(site);
             case Statement.ForceRecovery recovery ->
                 readAuthorizedState(guard).thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
-            case Statement.Show show -> createListing(show.target());
-            case Statement.ShowCreate show ->
-                readCatalog(snapshot ->
-                        show.position().locateErrors(() -> StoredDefinitions.describeObject(show, snapshot)));
+            case Statement.Show show ->
+                readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));
             case Statement.AnalyzeQuery analysis ->
                 catalog.trySynchronize()
                         .thenCompose(snapshot -> analyzer.analyzeQuery(
@@ -238,16 +189,6 @@ final class ScriptRunner {
                     return outcome.results();
                 });
         };
-    }
-
-    private CompletableFuture<List<StatementResult>> createListing(Statement.ShowTarget target) {
-        return catalog.trySynchronize().thenCompose(snapshot -> {
-            CompletableFuture<QueryCosts> fetch = target == Statement.ShowTarget.QUERIES
-                    ? QueryCosts.fetchCosts(endpoint.scheduler(), snapshot, statusFetcher)
-                    : CompletableFuture.completedFuture(new QueryCosts(Map.of()));
-            return fetch.thenCompose(costs -> endpoint.scheduler()
-                    .offload(() -> List.of(StatementResults.createListing(target, snapshot, costs))));
-        });
     }
 
     private StreamStatements createStreamStatements(ScriptGuard guard) {
@@ -301,7 +242,6 @@ final class ScriptRunner {
 
     static boolean isReadOnly(Statement statement) {
         return statement instanceof Statement.Show
-                || statement instanceof Statement.ShowCreate
                 || statement instanceof Statement.AnalyzeQuery
                 || statement instanceof Statement.ExplainQuery
                 || statement instanceof Statement.ExplainSelect;
@@ -319,7 +259,6 @@ final class ScriptRunner {
                 || statement instanceof Statement.DropTable
                 || statement instanceof Statement.DropView
                 || statement instanceof Statement.ResumeQuery
-                || statement instanceof Statement.AlterQuery
                 || statement instanceof Statement.DropQuery;
     }
 

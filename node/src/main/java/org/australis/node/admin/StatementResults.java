@@ -9,6 +9,7 @@ import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.schema.TableDefinition;
@@ -17,7 +18,7 @@ import org.australis.core.value.Durations;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.sql.statement.Statement;
 
-/** Builds the results of statements. SHOW needs only the catalog, so it works during a split. */
+/** Builds the results of statements. SHOW reads only the catalog, so it works during a split. */
 final class StatementResults {
     private StatementResults() {}
 
@@ -39,28 +40,24 @@ final class StatementResults {
                 "", List.of("plan"), lines.stream().map(List::of).toList());
     }
 
-    static StatementResult createListing(Statement.ShowTarget target, CatalogSnapshot snapshot, QueryCosts costs) {
+    static StatementResult createListing(Statement.ShowTarget target, CatalogSnapshot snapshot) {
         return switch (target) {
             case QUERIES ->
                 createTable(
-                        concatenateLists(
-                                List.of(
-                                        "name",
-                                        "state",
-                                        "start",
-                                        "max_delay",
-                                        "retention",
-                                        "stages",
-                                        "output_nodes",
-                                        "failure"),
-                                QueryCosts.COLUMNS),
+                        List.of(
+                                "name",
+                                "state",
+                                "start",
+                                "max_delay",
+                                "retention",
+                                "stages",
+                                "output_nodes",
+                                "failure"),
                         snapshot.list(QueryEntry.KIND).stream()
-                                .map(query -> concatenateLists(
-                                        describeQuery(
-                                                query,
-                                                QueryFailures.read(snapshot, query),
-                                                PlanCheckEntry.findProblem(snapshot, query)),
-                                        costs.formatCost(query))));
+                                .map(query -> describeQuery(
+                                        query,
+                                        QueryFailures.read(snapshot, query),
+                                        PlanCheckEntry.findProblem(snapshot, query))));
             case TABLES ->
                 createTable(
                         List.of("name", "kind", "streams", "columns"),
@@ -81,10 +78,6 @@ final class StatementResults {
                         List.of("name", "sql"),
                         snapshot.list(ViewEntry.KIND).stream().map(view -> List.of(view.name(), view.sql())));
         };
-    }
-
-    private static List<String> concatenateLists(List<String> first, List<String> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     private static StatementResult createTable(List<String> columns, Stream<List<String>> rows) {
@@ -125,7 +118,9 @@ final class StatementResults {
         TableDefinition definition = table.definition();
         String kind = "stream";
         if (definition.reference()) {
-            kind = ReferenceTableLoader.isLoaded(snapshot, definition.name()) ? "reference" : "reference, not loaded";
+            kind = snapshot.getEntryVersion(ReferenceTableEntry.KIND, definition.name()) == 0
+                    ? "reference, not loaded"
+                    : "reference";
         }
         return List.of(
                 definition.name(),

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,33 +47,19 @@ final class StreamStatements {
         Map<String, String> regionsBySite = new HashMap<>();
         table.streams().forEach(stream -> regionsBySite.put(stream.site(), stream.region()));
         List<String> regions = config.listRegions();
-        Set<String> names =
-                table.streams().stream().map(TableEntry.Stream::name).collect(Collectors.toCollection(HashSet::new));
         List<NewStream> newStreams = new ArrayList<>();
         for (Statement.CreateStream statement : statements) {
-            if (!names.add(statement.name()) && statement.onExisting() == Statement.OnExisting.SKIP) {
-                continue;
-            }
             String region = resolveRegion(statement, regions, regionsBySite);
             regionsBySite.putIfAbsent(statement.site(), region);
             newStreams.add(new NewStream(
                     statement.name(), statement.site(), region, resolveStart(statement.start()), statement.paused()));
         }
-        CompletableFuture<List<TableEntry.Stream>> creation = newStreams.isEmpty()
-                ? CompletableFuture.completedFuture(List.of())
-                : streams.createStreams(first.table(), newStreams);
-        return locateFailure(statements, creation).thenApply(created -> {
-            Map<String, String> messagesByName = new HashMap<>();
-            created.forEach(stream -> messagesByName.put(
-                    stream.name(),
-                    "created stream '" + stream.name() + "' in region " + stream.region() + " with start "
-                            + Timestamps.format(stream.start())));
-            return statements.stream()
-                    .map(statement -> StatementResults.createMessage(Objects.requireNonNullElse(
-                            messagesByName.remove(statement.name()),
-                            "stream '" + statement.name() + "' already exists")))
-                    .toList();
-        });
+        return locateFailure(statements, streams.createStreams(first.table(), newStreams))
+                .thenApply(created -> created.stream()
+                        .map(stream ->
+                                StatementResults.createMessage("created stream '" + stream.name() + "' in region "
+                                        + stream.region() + " with start " + Timestamps.format(stream.start())))
+                        .toList());
     }
 
     /** See {@link StreamAdministration#recordVersions}. It omits the streams that this node's copy lacks, which the script may create. */
@@ -245,7 +230,7 @@ final class StreamStatements {
                         + "' on " + node + " now counts as complete for region " + statement.region())));
     }
 
-    static TableEntry getStreamTable(String name, Position position, CatalogSnapshot snapshot) {
+    private static TableEntry getStreamTable(String name, Position position, CatalogSnapshot snapshot) {
         TableEntry table = position.locateErrors(() -> snapshot.get(TableEntry.KIND, name));
         if (table.definition().reference()) {
             throw position.createError("'" + name + "' is a reference table, which has no streams");
@@ -253,7 +238,7 @@ final class StreamStatements {
         return table;
     }
 
-    static String resolveRegion(
+    private static String resolveRegion(
             Statement.CreateStream statement, List<String> regions, Map<String, String> regionsBySite) {
         String region = statement.region();
         if (region == null && !statement.site().isEmpty()) {

@@ -137,24 +137,12 @@ public final class AdminMethods {
      *
      * @param tokenHash of the client for which a node sends the request, or empty. It is ignored if a client sends it.
      * @param knownVersions null if the client's open connection proves that it still waits
-     * @param applyOptions null unless {@code sql} consists of definitions, with which the cluster is made to agree
      */
     public record SqlRequest(
             long requestId,
             @LongText String sql,
             String tokenHash,
-            @Nullable KnownVersions knownVersions,
-            @Nullable ApplyOptions applyOptions) {
-        public SqlRequest(long requestId, String sql, String tokenHash, @Nullable KnownVersions knownVersions) {
-            this(requestId, sql, tokenHash, knownVersions, null);
-        }
-    }
-
-    /** {@code files} divides the text of a {@link SqlRequest}. A dry run only describes the changes. */
-    public record ApplyOptions(List<SourceFile> files, boolean isDryRun) {}
-
-    /** The name of a file, for the positions in errors, and the length of its text in UTF-16 code units. */
-    public record SourceFile(String name, int length) {}
+            @Nullable KnownVersions knownVersions) {}
 
     /**
      * What a client knew when it sent a script.
@@ -208,18 +196,8 @@ public final class AdminMethods {
         }
     }
 
-    /**
-     * The whole content of a reference table, in the form of {@code BatchCodec}. {@code tokenHash} is as in {@link SqlRequest}.
-     *
-     * @param replacesRows whether the table may already have other rows
-     * @param knownCatalogVersion a replacement is refused if the rows have changed since; null if the client's connection proves that it still waits
-     */
-    public record ReferenceRows(
-            String table,
-            byte[] batch,
-            String tokenHash,
-            boolean replacesRows,
-            @Nullable Long knownCatalogVersion) {}
+    /** The whole content of a reference table, in the form of {@code BatchCodec}. {@code tokenHash} is as in {@link SqlRequest}. */
+    public record ReferenceRows(String table, byte[] batch, String tokenHash) {}
 
     /**
      * What a source needs to know.

@@ -1,2 +1,2 @@
-/** Principals, roles, permissions and bearer tokens. See docs/operators/security.md. */
+/** Principals, roles, permissions and bearer tokens. See docs/security.md. */
 package org.australis.protocol.security;

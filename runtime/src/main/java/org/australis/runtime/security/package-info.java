@@ -1,2 +1,2 @@
-/** Certificates, TLS and the files that hold secrets. See docs/operators/security.md. */
+/** Certificates, TLS and the files that hold secrets. See docs/security.md. */
 package org.australis.runtime.security;

@@ -103,12 +103,7 @@ public final class ApiRouter implements HttpHandler {
                         (exchange, query) ->
                                 exchange.respondWithJson(Descriptions.describeQuery(client.describeVersions(query)))),
                 new Route("POST", "/v1/tables/([^/]+)/segments", Permission.INGEST, Set.of(), tables::ingestSegments),
-                new Route(
-                        "POST",
-                        "/v1/tables/([^/]+)/rows",
-                        Permission.ADMIN,
-                        Set.of("replace", "catalog_version"),
-                        (exchange, table) -> loadReferenceTable(tables, exchange, table)),
+                new Route("POST", "/v1/tables/([^/]+)/rows", Permission.ADMIN, Set.of(), tables::loadReferenceTable),
                 new Route(
                         "GET",
                         "/v1/queries/([^/]+)/events",
@@ -195,21 +190,6 @@ public final class ApiRouter implements HttpHandler {
                         node.selects(),
                         script -> node.runAsPrincipal(exchange, admin -> admin.executeSql(script, versions)))
                 .executeScript(sql);
-    }
-
-    private static void loadReferenceTable(TableHandler tables, HttpExchange exchange, String table) {
-        String replace = exchange.getParameters()
-                .getOrDefault("replace", List.of("false"))
-                .getLast();
-        switch (replace) {
-            case "false" -> tables.loadReferenceTable(exchange, table);
-            case "true" ->
-                tables.replaceReferenceTable(
-                        exchange, table, parseVersion(exchange, "catalog_version", "GET /v1/catalog"));
-            default ->
-                throw AustralisException.invalid(
-                        "parameter replace is " + Values.quoteText(replace) + "; expected true or false");
-        }
     }
 
     private static @Nullable Long parseVersion(HttpExchange exchange, String parameter, String origin) {

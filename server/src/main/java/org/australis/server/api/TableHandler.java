@@ -12,10 +12,8 @@ import org.australis.client.source.RowAssertion;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
-import org.australis.protocol.admin.AdminMethods;
 import org.australis.server.api.RequestParser.SegmentRequest;
 import org.australis.server.http.HttpExchange;
-import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that write to a table. */
 final class TableHandler {
@@ -68,35 +66,14 @@ final class TableHandler {
     }
 
     void loadReferenceTable(HttpExchange exchange, String table) {
-        Batch rows = parseReferenceRows(exchange, table);
-        node.runAsPrincipal(exchange, admin -> admin.loadReferenceTable(table, rows));
-        exchange.respondWithJson(Map.of("row_count", rows.rowCount()));
-    }
-
-    /** Without {@code catalogVersion}, a request that a proxy has delayed could undo a later one. */
-    void replaceReferenceTable(HttpExchange exchange, String table, @Nullable Long catalogVersion) {
-        if (catalogVersion == null) {
-            throw AustralisException.invalid(
-                    "replace=true needs the parameter catalog_version; give the version from GET /v1/catalog");
-        }
-        Batch rows = parseReferenceRows(exchange, table);
-        AdminMethods.SqlResponse response =
-                node.runAsPrincipal(exchange, admin -> admin.replaceReferenceTable(table, rows, catalogVersion));
-        exchange.respondWithJson(Map.of(
-                "row_count", rows.rowCount(),
-                "messages",
-                        response.results().stream()
-                                .map(AdminMethods.StatementResult::message)
-                                .toList()));
-    }
-
-    private Batch parseReferenceRows(HttpExchange exchange, String table) {
         TableDefinition definition = node.getTableDefinition(table);
         if (!definition.reference()) {
             throw AustralisException.invalid(
                     "'" + definition.name() + "' is not a reference table; send segments to it");
         }
-        return RequestParser.parseReferenceRows(definition, exchange.getBody(), exchange::reserveMemory);
+        Batch rows = RequestParser.parseReferenceRows(definition, exchange.getBody(), exchange::reserveMemory);
+        node.runAsPrincipal(exchange, admin -> admin.loadReferenceTable(definition.name(), rows));
+        exchange.respondWithJson(Map.of("row_count", rows.rowCount()));
     }
 
     /** All requests share one source per table and value of {@code hasAllRows}. The memory reservations of the requests bound what it holds. */

@@ -1,2 +1,2 @@
-/** The requests of the HTTP API, on top of the blocking client. See docs/reference/http.md. */
+/** The requests of the HTTP API, on top of the blocking client. See docs/http.md. */
 package org.australis.server.api;

@@ -17,7 +17,6 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
-import org.australis.catalog.metadata.ReferenceVersionEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.AustralisException;
@@ -89,8 +88,7 @@ final class ClusterInput implements SelectInput {
             if (snapshot.find(TableEntry.KIND, name) == null) {
                 return SystemTables.readRows(name, catalog);
             }
-            ReferenceTableEntry entry =
-                    snapshot.find(ReferenceTableEntry.KIND, ReferenceVersionEntry.findRowsName(snapshot, name));
+            ReferenceTableEntry entry = snapshot.find(ReferenceTableEntry.KIND, name);
             if (entry == null) {
                 throw new AustralisException(
                         AustralisException.Code.NOT_FOUND, "reference table " + name + " is not loaded");

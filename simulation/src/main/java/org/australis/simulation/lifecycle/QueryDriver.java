@@ -35,8 +35,6 @@ final class QueryDriver {
     private final DeliveredRecord record;
     private final List<Endpoint> endpoints;
     private final List<StreamDriver> streams;
-    private final List<TableDriver> tables;
-    private final ReferenceDriver reference;
     private final NavigableMap<Integer, QueryVersion> versionsByNumber = new TreeMap<>();
     private final List<RecordSubscriber> subscribers = new ArrayList<>();
     private long start = Timestamps.END;
@@ -54,16 +52,8 @@ final class QueryDriver {
     private Runnable purgeListener = () -> {};
 
     /** Each of the {@code endpoints} runs one subscriber from the beginning. */
-    QueryDriver(
-            RunContext context,
-            String name,
-            List<Endpoint> endpoints,
-            List<StreamDriver> streams,
-            List<TableDriver> tables,
-            ReferenceDriver reference) {
-        this.tables = tables;
+    QueryDriver(RunContext context, String name, List<Endpoint> endpoints, List<StreamDriver> streams) {
         this.streams = streams;
-        this.reference = reference;
         this.context = context;
         this.name = name;
         this.endpoints = endpoints;
@@ -94,7 +84,7 @@ final class QueryDriver {
     void createQuery(QueryShape shape, String startOption) {
         QueryVersion version = new QueryVersion(0, shape, context.world().getTime());
         String sql = "CREATE QUERY " + name + " WITH (start = '" + startOption + "', " + drawOptions(version) + ") AS "
-                + formatSelect(version);
+                + version.formatSelect();
         context.statements().runStatement(() -> sql, message -> {
             versionsByNumber.put(0, version.withReply(context.world().getTime(), Timestamps.BEGINNING));
             if (message.isEmpty()) {
@@ -128,7 +118,7 @@ final class QueryDriver {
                 .sendStatement(
                         "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version) + extraOptions
                                 + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
-                                + ") AS " + formatSelect(version),
+                                + ") AS " + version.formatSelect(),
                         message -> versionsByNumber.put(
                                 number,
                                 version.withReply(context.world().getTime(), RunContext.parseFinalTimestamp(message))),
@@ -192,7 +182,7 @@ final class QueryDriver {
         purgeListener = () -> {
             subscribers.forEach(subscriber -> subscriber.getSubscription().close());
             subscribers.clear();
-            QueryDriver successor = new QueryDriver(context, name, endpoints, streams, tables, reference);
+            QueryDriver successor = new QueryDriver(context, name, endpoints, streams);
             successor.reusesName = true;
             listener.accept(successor);
         };
@@ -261,23 +251,7 @@ final class QueryDriver {
                         + Timestamps.format(reader.getStart()) + " and ends with the " + reader);
             }
         }
-        // After a purge, the name in a reply can be that of another query.
-        List<RowsReplacement> replacements = reference.getReplacements().stream()
-                .map(replacement -> isPurged && replacement.replyTime() > dropRequestTime
-                        ? replacement.withUnknownBoundaries()
-                        : replacement)
-                .toList();
-        new RecordOracle(List.copyOf(versionsByNumber.values()), replacements, streams, start, dropRequestTime)
-                .checkRecord(record);
-        GenerationOracle.checkRecord(record, versionsByNumber, replacements);
-    }
-
-    private String formatSelect(QueryVersion version) {
-        List<String> checkedTables = tables.stream()
-                .flatMap(table -> table.formatCheckedRows().stream())
-                .toList();
-        return (checkedTables.isEmpty() ? "" : "WITH " + String.join(", ", checkedTables) + " ")
-                + version.formatSelect(context.changesSchema());
+        new RecordOracle(List.copyOf(versionsByNumber.values()), streams, start, dropRequestTime).checkRecord(record);
     }
 
     private String drawOptions(QueryVersion version) {
@@ -369,8 +343,7 @@ final class QueryDriver {
 
     private boolean canExceedQuota(QueryEntry entry) {
         return versionsByNumber.values().stream()
-                .anyMatch(version ->
-                        version.canFail() && entry.sql().endsWith(version.formatSelect(context.changesSchema())));
+                .anyMatch(version -> version.canFail() && version.formatSelect().equals(entry.sql()));
     }
 
     private static boolean readsExpiredInput(CatalogSnapshot catalog, QueryEntry entry, long resultTime) {

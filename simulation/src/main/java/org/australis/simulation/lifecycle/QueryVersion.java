@@ -6,7 +6,7 @@ import org.australis.simulation.membership.QueryShape;
 /**
  * A statement that has or may have created a version of a query. Times of requests and replies are the world's.
  *
- * @param number the last column of its rows
+ * @param number the second column of its rows
  * @param replyTime {@code Timestamps.END} unless the statement is known to have succeeded
  * @param boundary the result time from which it has produced the record according to the reply, if there is one
  */
@@ -28,9 +28,8 @@ record QueryVersion(int number, QueryShape shape, long requestTime, long replyTi
         return new QueryVersion(number, shape, requestTime, time, replyBoundary);
     }
 
-    String formatSelect(boolean readsGeneration) {
-        return "SELECT COALESCE(CAST(x AS BIGINT), -1) AS x, " + (readsGeneration ? "generation, " : "") + number
-                + " AS version_number FROM (" + shape.formatSql() + ") base (x)"
-                + (readsGeneration ? ", " + ReferenceDriver.TABLE : "");
+    String formatSelect() {
+        return "SELECT COALESCE(CAST(x AS BIGINT), -1) AS x, " + number + " AS version_number FROM ("
+                + shape.formatSql() + ") base (x)";
     }
 }

@@ -41,24 +41,13 @@ final class RecordOracle {
     private record State(int resultIndex, Set<Integer> usedNumbers) {}
 
     private final List<QueryVersion> versions;
-    private final List<RowsReplacement> rowsReplacements;
     private final List<Result> results = new ArrayList<>();
     private final SpanSet uncertainTimes = new SpanSet();
     private final boolean isDropped;
 
-    RecordOracle(List<QueryVersion> versions, List<? extends StreamHistory> streams, long start, long dropRequestTime) {
-        this(versions, List.of(), streams, start, dropRequestTime);
-    }
-
     /** {@code start} is that of the first version. {@code dropRequestTime} is when DROP was first sent, or {@code Timestamps.END}. */
-    RecordOracle(
-            List<QueryVersion> versions,
-            List<RowsReplacement> rowsReplacements,
-            List<? extends StreamHistory> streams,
-            long start,
-            long dropRequestTime) {
+    RecordOracle(List<QueryVersion> versions, List<? extends StreamHistory> streams, long start, long dropRequestTime) {
         this.versions = versions;
-        this.rowsReplacements = rowsReplacements;
         for (QueryVersion version : versions) {
             long stopRequestTime = versions.stream()
                     .filter(other -> !other.equals(version) && other.replyTime() > version.requestTime())
@@ -145,15 +134,11 @@ final class RecordOracle {
     /** Returns whether another statement can have replaced {@code version} before {@code source}. A direct successor fills no span. */
     private boolean canFollowReplacement(QueryVersion version, QueryVersion source) {
         return source.number() > version.number()
-                && (versions.stream()
-                                .anyMatch(middle -> !middle.equals(version)
-                                        && !middle.equals(source)
-                                        && version.requestTime() < middle.replyTime()
-                                        && middle.requestTime() < source.replyTime())
-                        || rowsReplacements.stream()
-                                .anyMatch(middle -> middle.mayHaveEffect()
-                                        && version.requestTime() < middle.replyTime()
-                                        && middle.requestTime() < source.replyTime()));
+                && versions.stream()
+                        .anyMatch(middle -> !middle.equals(version)
+                                && !middle.equals(source)
+                                && version.requestTime() < middle.replyTime()
+                                && middle.requestTime() < source.replyTime());
     }
 
     /** Returns whether the SQL of {@code source} can fail in the span of {@code version}, which needs a burst of rows in one second. */

@@ -34,11 +34,6 @@ record RunContext(
     /** Longer than the longest backoff of the product. */
     private static final long STALL_TIMEOUT_NANOS = 700 * Timestamps.SECOND;
 
-    /** Returns whether this seed adds columns, and has a reference table that its queries read. */
-    boolean changesSchema() {
-        return Math.floorMod(world.getSeed(), 3) == 1;
-    }
-
     long getEventTime() {
         return eventTimeOrigin + world.getTime();
     }

@@ -6,7 +6,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -47,18 +46,14 @@ final class Workload {
         DROP_QUERY,
         DROP_QUERY_IN_OUTAGE,
         ADD_SUBSCRIBER,
-        PAUSE_SUBSCRIBER,
-        REPLACE_ROWS,
-        ADD_COLUMN
+        PAUSE_SUBSCRIBER
     }
 
     private final RunContext context;
     private final RandomGenerator random;
     private final List<Action> actions = new ArrayList<>(List.of(Action.CREATE_STREAM, Action.CREATE_QUERY));
     private final List<Endpoint> subscriberEndpoints;
-    private final ReferenceDriver reference;
     private final Map<String, Long> retentionsByTable = new TreeMap<>();
-    private final List<TableDriver> tables = new ArrayList<>();
     private final List<StreamDriver> streams = new ArrayList<>();
     private final List<QueryDriver> queries = new ArrayList<>();
     private Scheduler.Timer timer = () -> {};
@@ -67,12 +62,7 @@ final class Workload {
     Workload(RunContext context) {
         this.context = context;
         random = context.random();
-        reference = new ReferenceDriver(context);
-        if (context.changesSchema()) {
-            actions.addAll(Collections.nCopies(random.nextInt(1, 4), Action.REPLACE_ROWS));
-            actions.addAll(Collections.nCopies(random.nextInt(0, 6), Action.ADD_COLUMN));
-        }
-        EnumSet.complementOf(EnumSet.of(Action.REPLACE_ROWS, Action.ADD_COLUMN))
+        Stream.of(Action.values())
                 .forEach(action -> actions.addAll(Collections.nCopies(
                         random.nextInt(action == Action.DROP_QUERY || action == Action.DROP_QUERY_IN_OUTAGE ? 2 : 4),
                         action)));
@@ -85,10 +75,10 @@ final class Workload {
                                 Topology.getSourceName(site), context.topology().getRegionOfSite(site)))
                 .toList();
         for (String table : TABLES) {
-            tables.add(new TableDriver(context, createTable(table)));
+            TableDefinition definition = createTable(table);
             IntStream.rangeClosed(1, STREAMS_PER_TABLE)
                     .forEach(id -> streams.add(
-                            new StreamDriver(context, context.drawElement(sourceEndpoints), tables.getLast(), id)));
+                            new StreamDriver(context, context.drawElement(sourceEndpoints), definition, id)));
         }
     }
 
@@ -119,7 +109,7 @@ final class Workload {
         queries.forEach(QueryDriver::resumeQuery);
         waitForStatements();
         long time = context.getEventTime();
-        visitQueries(query -> query.waitForSubscribers(time));
+        queries.forEach(query -> query.waitForSubscribers(time));
     }
 
     /** Closes the streams, and checks every record and the retained rows of each table. */
@@ -127,23 +117,13 @@ final class Workload {
         streams.forEach(StreamDriver::closeByStatement);
         streams.forEach(stream ->
                 context.waitUntil(stream::isFinished, () -> "a segment of " + stream + " or its CLOSE has no outcome"));
-        visitQueries(query -> query.waitForSubscribers(Timestamps.END));
-        visitQueries(QueryDriver::checkRecord);
+        queries.forEach(query -> query.waitForSubscribers(Timestamps.END));
+        queries.forEach(QueryDriver::checkRecord);
         retentionsByTable.forEach(this::auditTable);
     }
 
-    /** {@code visitor} runs the world, in which a late purge can add a query of the same name. That one is visited too. */
-    private void visitQueries(Consumer<QueryDriver> visitor) {
-        for (int index = 0; index < queries.size(); index++) {
-            QueryDriver query = queries.get(index);
-            context.waitUntil(query::isCreated, () -> "a query was not created");
-            visitor.accept(query);
-        }
-    }
-
     private void auditTable(String table, long retentionNanos) {
-        QueryDriver audit = new QueryDriver(
-                context, "audit_" + table, subscriberEndpoints.subList(0, 1), streams, tables, reference);
+        QueryDriver audit = new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1), streams);
         QueryShape.Selection all = new QueryShape.Selection(
                 table, IntStream.rangeClosed(1, STREAMS_PER_TABLE).boxed().toList());
         audit.createQuery(new QueryShape(QueryShape.Kind.FILTER, all, all), "earliest");
@@ -176,7 +156,6 @@ final class Workload {
     private void waitForStatements() {
         context.waitUntil(
                 () -> context.statements().isIdle()
-                        && reference.isIdle()
                         && queries.stream().allMatch(QueryDriver::isCreated)
                         && streams.stream().allMatch(stream -> stream.getConfirmationTime() != Timestamps.END),
                 () -> "a statement did not take effect");
@@ -236,8 +215,6 @@ final class Workload {
             case DROP_QUERY_IN_OUTAGE -> dropQueryInOutage(stream, query);
             case ADD_SUBSCRIBER -> query.addSubscriber();
             case PAUSE_SUBSCRIBER -> query.pauseSubscriber();
-            case REPLACE_ROWS -> reference.replaceRows();
-            case ADD_COLUMN -> context.drawElement(tables).addColumn();
         }
     }
 
@@ -252,8 +229,7 @@ final class Workload {
 
     private void createQuery() {
         if (queries.size() < MAX_QUERY_COUNT) {
-            createQuery(new QueryDriver(
-                    context, "query_" + queries.size(), subscriberEndpoints, streams, tables, reference));
+            createQuery(new QueryDriver(context, "query_" + queries.size(), subscriberEndpoints, streams));
         }
     }
 

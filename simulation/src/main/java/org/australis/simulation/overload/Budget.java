@@ -2,7 +2,7 @@ package org.australis.simulation.overload;
 
 import java.util.Locale;
 
-/** The limits that an overload checks. docs/internals/simulation.md defines each measurement. */
+/** The limits that an overload checks. docs/simulation.md defines each measurement. */
 public enum Budget {
     /** The subscribers that are not stable and current before the trigger. */
     HEALTHY_OUTPUT("%.0f"),

@@ -28,25 +28,13 @@ public final class MemoryCatalog implements SqlCatalog {
     }
 
     public void addTable(Statement.CreateTable statement) {
-        if (statement.onExisting() == Statement.OnExisting.SKIP
-                && tables.containsKey(statement.definition().name())) {
-            return;
-        }
         requireUnusedName(statement.definition().name(), statement.position());
         tables.put(statement.definition().name(), statement.definition());
     }
 
-    public void replaceTable(TableDefinition table) {
-        tables.put(table.name(), table);
-    }
-
     /** Adds a view without validating it. */
     public void addView(Statement.CreateView statement) {
-        if (statement.onExisting() == Statement.OnExisting.FAIL || !viewTexts.containsKey(statement.name())) {
-            requireUnusedName(statement.name(), statement.position());
-        } else if (statement.onExisting() == Statement.OnExisting.SKIP) {
-            return;
-        }
+        requireUnusedName(statement.name(), statement.position());
         viewTexts.put(statement.name(), statement.select().text());
     }
 

@@ -21,7 +21,7 @@ final class FunctionRewrites {
             case "SIMILAR TO", "NOT SIMILAR TO", "RLIKE", "NOT RLIKE" -> "use REGEXP_LIKE";
             case "ILIKE", "NOT ILIKE" -> "use LOWER(x) LIKE";
             case "ROW", "ARRAY", "MAP", "ITEM" -> "use one column for each value";
-            default -> "use a function that docs/reference/sql.md lists";
+            default -> "use a function that docs/sql.md lists";
         };
     }
 }

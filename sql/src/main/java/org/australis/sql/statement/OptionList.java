@@ -38,7 +38,12 @@ final class OptionList {
 
         cursor.expectToken("(");
         do {
-            Token name = readName(cursor, knownNames);
+            Token name = cursor.readValue("an option name");
+            if (!knownNames.contains(name.getLowerCaseText())) {
+                throw name.position()
+                        .createError("unknown option " + name.formatForMessage() + "; expected one of "
+                                + String.join(", ", knownNames));
+            }
             cursor.expectToken("=");
             if (cursor.peekToken(1).kind() == Token.Kind.STRING) {
                 cursor.acceptTokens("TIMESTAMP");
@@ -47,16 +52,6 @@ final class OptionList {
         } while (cursor.acceptTokens(","));
         cursor.expectToken(")");
         return options;
-    }
-
-    static Token readName(TokenCursor cursor, List<String> knownNames) {
-        Token name = cursor.readValue("an option name");
-        if (!knownNames.contains(name.getLowerCaseText())) {
-            throw name.position()
-                    .createError("unknown option " + name.formatForMessage() + "; expected one of "
-                            + String.join(", ", knownNames));
-        }
-        return name;
     }
 
     private void addOption(Token name, Token value) {

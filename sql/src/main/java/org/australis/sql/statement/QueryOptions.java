@@ -31,23 +31,6 @@ public record QueryOptions(
         List<String> keyTerms,
         long retentionNanos,
         Position keyPosition) {
-    public boolean hasAllRegions() {
-        return regions.equals(List.of("all"));
-    }
-
-    public QueryOptions withStart(StartOption newStart) {
-        return new QueryOptions(
-                maxDelayNanos,
-                replicaCount,
-                regions,
-                plannerOptions,
-                newStart,
-                boundary,
-                keyTerms,
-                retentionNanos,
-                keyPosition);
-    }
-
     /** Returns the indexes of the key columns in the query's result. */
     public List<Integer> resolveKeyColumns(Schema schema) {
         if (keyTerms.isEmpty()) {

@@ -1,8 +1,6 @@
 package org.australis.sql.statement;
 
-import java.util.List;
 import java.util.Map;
-import org.australis.core.schema.Field;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -17,7 +15,7 @@ public sealed interface Statement {
     Position position();
 
     /** CREATE TABLE or CREATE REFERENCE TABLE. */
-    record CreateTable(Position position, TableDefinition definition, OnExisting onExisting) implements Statement {}
+    record CreateTable(Position position, TableDefinition definition) implements Statement {}
 
     /**
      * CREATE STREAM.
@@ -32,8 +30,7 @@ public sealed interface Statement {
             @Nullable String region,
             String site,
             StartOption start,
-            boolean paused,
-            OnExisting onExisting)
+            boolean paused)
             implements Statement {}
 
     /** ALTER STREAM. */
@@ -50,28 +47,15 @@ public sealed interface Statement {
     /** ALTER TABLE ... FORCE RECOVERY IN REGION: overrides the trust rule of an ingest partition. */
     record ForceRecovery(Position position, String table, String region) implements Statement {}
 
-    /** ALTER TABLE ... ADD COLUMN, SET or RESET, with the changed and the removed options by lower-case name. */
-    record AlterTable(
-            Position position,
-            String table,
-            List<Field> addedColumns,
-            Map<String, String> options,
-            List<String> removedOptions)
-            implements Statement {}
+    /** ALTER TABLE ... SET, with the changed options by lower-case name. */
+    record AlterTable(Position position, String table, Map<String, String> options) implements Statement {}
 
     /** CREATE VIEW. A catalog stores {@code select.text()}. */
-    record CreateView(Position position, String name, SqlText select, OnExisting onExisting) implements Statement {}
+    record CreateView(Position position, String name, SqlText select) implements Statement {}
 
-    /** CREATE QUERY. */
-    record CreateQuery(Position position, String name, QueryOptions options, SqlText select, OnExisting onExisting)
-            implements Statement {
-        public boolean orReplace() {
-            return onExisting == OnExisting.REPLACE;
-        }
-    }
-
-    /** ALTER QUERY ... SET, with the options that it changes. */
-    record AlterQuery(Position position, String name, ChainOptions options) implements Statement {}
+    /** CREATE QUERY, or with {@code orReplace}, CREATE OR REPLACE QUERY. */
+    record CreateQuery(Position position, String name, QueryOptions options, SqlText select, boolean orReplace)
+            implements Statement {}
 
     /** ALTER QUERY ... RESUME: restarts the failed replicas of a query from their checkpoints. */
     record ResumeQuery(Position position, String name) implements Statement {}
@@ -99,23 +83,6 @@ public sealed interface Statement {
 
     /** SHOW. */
     record Show(Position position, ShowTarget target) implements Statement {}
-
-    /** SHOW CREATE. */
-    record ShowCreate(Position position, ObjectKind kind, String name) implements Statement {}
-
-    /** What SHOW CREATE describes. */
-    enum ObjectKind {
-        TABLE,
-        VIEW,
-        QUERY
-    }
-
-    /** What CREATE does if its object exists: by default, with IF NOT EXISTS, and with OR REPLACE. */
-    enum OnExisting {
-        FAIL,
-        SKIP,
-        REPLACE
-    }
 
     /** What ALTER STREAM and ALTER SITE do. */
     enum StreamAction {

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -23,7 +21,9 @@ public final class StatementParser {
     private static final Pattern OBJECT_NAME = Pattern.compile("[a-z_][a-z0-9_-]{0,127}");
     private static final int MAX_STATEMENT_COUNT = 50_000;
     private static final int MAX_STREAM_NAME_LENGTH = 256;
+    private static final int MAX_REPLICA_COUNT = 64;
     private static final int MAX_PARALLELISM = 256;
+    private static final int DEFAULT_REPLICA_COUNT = 2;
     private static final long DEFAULT_MAX_DELAY = 3 * Timestamps.SECOND;
     private static final long LARGEST_MAX_DELAY = 86_400 * Timestamps.SECOND;
     private static final List<String> STREAM_OPTIONS = List.of("region", "site", "start", "paused");
@@ -32,20 +32,14 @@ public final class StatementParser {
 
     private final TokenCursor cursor;
 
-    private StatementParser(SqlText script) {
-        cursor = new TokenCursor(script);
+    private StatementParser(String script) {
+        cursor = new TokenCursor(SqlText.of(script));
     }
 
     /** Parses statements that are separated by semicolons. */
     public static List<Statement> parseScript(String script) {
+        StatementParser parser = new StatementParser(script);
         List<Statement> statements = new ArrayList<>();
-        parseScript(SqlText.of(script), statements);
-        return statements;
-    }
-
-    /** Appends the statements of one file to {@code statements}, which has those of the script's earlier files. */
-    public static void parseScript(SqlText file, List<Statement> statements) {
-        StatementParser parser = new StatementParser(file);
         while (!parser.cursor.isAtEnd()) {
             if (parser.cursor.acceptTokens(";")) {
                 continue;
@@ -63,6 +57,7 @@ public final class StatementParser {
                 parser.cursor.expectToken(";");
             }
         }
+        return statements;
     }
 
     /**
@@ -95,13 +90,6 @@ public final class StatementParser {
         if (cursor.acceptTokens("EXPLAIN")) {
             return parseExplain(position);
         }
-        if (cursor.acceptTokens("SHOW", "CREATE")) {
-            Statement.ObjectKind kind = cursor.acceptTokens("REFERENCE", "TABLE")
-                    ? Statement.ObjectKind.TABLE
-                    : parseKeyword(Statement.ObjectKind.values());
-            return new Statement.ShowCreate(
-                    position, kind, parseObjectName(kind.name().toLowerCase(Locale.ROOT)));
-        }
         if (cursor.acceptTokens("SHOW")) {
             return new Statement.Show(position, parseKeyword(Statement.ShowTarget.values()));
         }
@@ -118,49 +106,28 @@ public final class StatementParser {
     private Statement parseCreate(Position position) {
         boolean reference = cursor.acceptTokens("REFERENCE", "TABLE");
         if (reference || cursor.acceptTokens("TABLE")) {
-            Statement.OnExisting onExisting = parseIfNotExists();
             return new Statement.CreateTable(
-                    position,
-                    TableParser.parseDefinition(cursor, position, parseObjectName("table"), reference),
-                    onExisting);
+                    position, TableParser.parseDefinition(cursor, position, parseObjectName("table"), reference));
         }
         if (cursor.acceptTokens("STREAM")) {
             return parseCreateStream(position);
         }
         if (cursor.acceptTokens("VIEW")) {
-            return parseCreateView(position, parseIfNotExists());
+            String name = parseObjectName("view");
+            cursor.expectToken("AS");
+            return new Statement.CreateView(position, name, parseSelect());
         }
         if (cursor.acceptTokens("QUERY")) {
-            return parseCreateQuery(position, parseIfNotExists());
+            return parseCreateQuery(position, false);
         }
         if (cursor.acceptTokens("OR", "REPLACE")) {
-            if (cursor.acceptTokens("VIEW")) {
-                return parseCreateView(position, Statement.OnExisting.REPLACE);
-            }
-            if (cursor.acceptTokens("QUERY")) {
-                return parseCreateQuery(position, Statement.OnExisting.REPLACE);
-            }
-            throw cursor.createSyntaxError("QUERY or VIEW");
+            cursor.expectToken("QUERY");
+            return parseCreateQuery(position, true);
         }
         throw cursor.createSyntaxError("TABLE, REFERENCE TABLE, STREAM, VIEW or QUERY");
     }
 
-    private Statement.OnExisting parseIfNotExists() {
-        if (!cursor.acceptTokens("IF", "NOT")) {
-            return Statement.OnExisting.FAIL;
-        }
-        cursor.expectToken("EXISTS");
-        return Statement.OnExisting.SKIP;
-    }
-
-    private Statement parseCreateView(Position position, Statement.OnExisting onExisting) {
-        String name = parseObjectName("view");
-        cursor.expectToken("AS");
-        return new Statement.CreateView(position, name, parseSelect(), onExisting);
-    }
-
     private Statement parseCreateStream(Position position) {
-        Statement.OnExisting onExisting = parseIfNotExists();
         String name = parseStreamName("stream");
         cursor.expectToken("INTO");
         String table = parseObjectName("table");
@@ -173,25 +140,30 @@ public final class StatementParser {
                 options.findText("region"),
                 site == null ? "" : validateStreamName(site, "site"),
                 options.getStart(),
-                options.getBoolean("paused"),
-                onExisting);
+                options.getBoolean("paused"));
     }
 
-    private Statement.CreateQuery parseCreateQuery(Position position, Statement.OnExisting onExisting) {
+    private Statement.CreateQuery parseCreateQuery(Position position, boolean orReplace) {
         String name = parseObjectName("query");
         QueryOptions options = parseQueryOptions(position);
         cursor.expectToken("AS");
-        return new Statement.CreateQuery(position, name, options, parseSelect(), onExisting);
+        return new Statement.CreateQuery(position, name, options, parseSelect(), orReplace);
     }
 
     private QueryOptions parseQueryOptions(Position position) {
         OptionList options = OptionList.parseOptions(cursor, QUERY_OPTIONS);
-        ChainOptions chains = ChainOptions.parseOptions(position, options);
+        List<String> regions = options.getList("regions");
+        int replicaCount =
+                options.getInteger("replicas", Math.max(DEFAULT_REPLICA_COUNT, regions.size()), MAX_REPLICA_COUNT);
+        if (replicaCount < regions.size()) {
+            throw position.createError("option regions lists " + regions.size()
+                    + " regions that each need a replica, but option replicas is " + replicaCount);
+        }
         Token key = options.findValue("key");
         return new QueryOptions(
                 options.getDuration("max_delay", DEFAULT_MAX_DELAY, LARGEST_MAX_DELAY),
-                chains.resolveReplicaCount(),
-                chains.resolveRegions(List.of()),
+                replicaCount,
+                regions,
                 new PlannerOptions(
                         options.getChoice("placement", List.of(Placement.values())),
                         options.getInteger("parallelism", 1, MAX_PARALLELISM)),
@@ -217,34 +189,17 @@ public final class StatementParser {
         if (cursor.acceptTokens("TABLE")) {
             String table = parseObjectName("table");
             if (cursor.acceptTokens("SET")) {
-                return new Statement.AlterTable(
-                        position, table, List.of(), TableParser.parseChangedOptions(cursor), List.of());
-            }
-            if (cursor.acceptTokens("RESET")) {
-                return new Statement.AlterTable(
-                        position, table, List.of(), Map.of(), TableParser.parseRemovedOptions(cursor));
-            }
-            if (cursor.peekToken().matches("ADD")) {
-                return new Statement.AlterTable(
-                        position, table, TableParser.parseAddedColumns(cursor), Map.of(), List.of());
+                return new Statement.AlterTable(position, table, TableParser.parseChangedOptions(cursor));
             }
             if (!cursor.acceptTokens("FORCE")) {
-                throw cursor.createSyntaxError("ADD COLUMN, SET, RESET or FORCE");
+                throw cursor.createSyntaxError("SET or FORCE");
             }
             List.of("RECOVERY", "IN", "REGION").forEach(cursor::expectToken);
             return new Statement.ForceRecovery(position, table, parseStreamName("region"));
         }
         if (cursor.acceptTokens("QUERY")) {
             String name = parseObjectName("query");
-            if (cursor.acceptTokens("SET")) {
-                return new Statement.AlterQuery(
-                        position,
-                        name,
-                        ChainOptions.parseOptions(position, OptionList.parseList(cursor, ChainOptions.NAMES)));
-            }
-            if (!cursor.acceptTokens("RESUME")) {
-                throw cursor.createSyntaxError("SET or RESUME");
-            }
+            cursor.expectToken("RESUME");
             return new Statement.ResumeQuery(position, name);
         }
         throw cursor.createSyntaxError("STREAM, SITE, TABLE or QUERY");
@@ -274,7 +229,7 @@ public final class StatementParser {
             return new Statement.AnalyzeQuery(position, parseObjectName("query"));
         }
         if (cursor.acceptTokens("CREATE", "QUERY") || cursor.acceptTokens("CREATE", "OR", "REPLACE", "QUERY")) {
-            Statement.CreateQuery query = parseCreateQuery(position, parseIfNotExists());
+            Statement.CreateQuery query = parseCreateQuery(position, false);
             return new Statement.ExplainSelect(position, query.options(), query.select());
         }
         if (isAtSelect()) {

@@ -1,7 +1,6 @@
 package org.australis.transport.rpc;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
@@ -12,6 +11,7 @@ import org.australis.protocol.admin.AdminMethods.ScriptOutcome;
 import org.australis.protocol.admin.AdminMethods.SqlRequest;
 import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A script that runs on another node. It is sent once. If the connection fails, as it does when a busy node is silent for
@@ -38,16 +38,17 @@ public final class RemoteScript {
 
     public static CompletableFuture<SqlResponse> execute(
             Endpoint endpoint, String nodeName, RpcMethod<SqlRequest, SqlResponse> method, String sql) {
-        return execute(
-                endpoint, nodeName, method, requestId -> new SqlRequest(requestId, sql, "", null), CallerCheck.LOCAL);
+        return execute(endpoint, nodeName, method, sql, "", null, CallerCheck.LOCAL);
     }
 
-    /** Sends the request that {@code requestFactory} creates for a request id. */
+    /** Sends a script for the client whose token has {@code tokenHash}. See {@link SqlRequest}. */
     public static CompletableFuture<SqlResponse> execute(
             Endpoint endpoint,
             String nodeName,
             RpcMethod<SqlRequest, SqlResponse> method,
-            LongFunction<SqlRequest> requestFactory,
+            String sql,
+            String tokenHash,
+            AdminMethods.@Nullable KnownVersions knownVersions,
             CallerCheck upstreamCheck) {
         RemoteScript script = new RemoteScript(endpoint, nodeName, upstreamCheck);
         Futures.addCallbacks(
@@ -55,7 +56,7 @@ public final class RemoteScript {
                         .call(
                                 nodeName,
                                 method,
-                                requestFactory.apply(script.requestId),
+                                new SqlRequest(script.requestId, sql, tokenHash, knownVersions),
                                 SCRIPT_TIMEOUT_NANOS,
                                 upstreamCheck),
                 script.result::complete,

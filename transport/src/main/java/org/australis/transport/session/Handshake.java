@@ -15,7 +15,7 @@ import org.australis.transport.Authenticator;
  */
 record Handshake(
         String name, String token, TrafficClass trafficClass, PeerKind peerKind, long linkId, boolean isResumption) {
-    static final int PROTOCOL_VERSION = 5;
+    static final int PROTOCOL_VERSION = 6;
     static final int MAX_BYTES = 1024;
 
     /** "AUST" in little-endian order. */

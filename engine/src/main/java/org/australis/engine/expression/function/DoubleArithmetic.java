@@ -44,8 +44,7 @@ public final class DoubleArithmetic {
     // Math.floor, ceil and sqrt are exactly specified. Unlike StrictMath's, they compile to one instruction.
 
     public static double roundDown(double value) {
-        // The quick compiler has no intrinsic for Math.floor.
-        return value > 0 && value < Integer.MAX_VALUE ? (int) value : Math.floor(value);
+        return Math.floor(value);
     }
 
     public static double roundUp(double value) {

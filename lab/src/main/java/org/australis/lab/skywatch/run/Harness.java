@@ -13,7 +13,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
@@ -34,9 +33,6 @@ import org.australis.runtime.ClusterDirectory;
 /** The sources and subscribers of one process: those of all regions for a local cluster, or of one for a deployed cluster. */
 final class Harness implements AutoCloseable {
     static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
-
-    /** A script has at most 2,000 statements, and a query can have several views. */
-    private static final int QUERIES_PER_SCRIPT = 200;
 
     private final ClusterDirectory directory;
     private final RunOptions options;
@@ -75,10 +71,7 @@ final class Harness implements AutoCloseable {
         client.executeSql(IntStream.range(0, options.cluster().regionCount())
                 .mapToObj(region -> SkyWatchWorkload.formatStreamSql(region, options.beamsPerSite()))
                 .collect(Collectors.joining("\n")));
-        options.queries().stream()
-                .map(SkyWatchQuery::sql)
-                .gather(Gatherers.windowFixed(QUERIES_PER_SCRIPT))
-                .forEach(statements -> client.executeSql(String.join("\n", statements)));
+        client.executeSql(options.queries().stream().map(SkyWatchQuery::sql).collect(Collectors.joining("\n")));
     }
 
     /** Subscribes to the queries of {@code part} in each region. Only the first part opens the regions' sources. */

@@ -35,8 +35,6 @@ public final class SkyWatchWorkload {
             Pattern.compile("CREATE QUERY ((\\w+)_\\d+) WITH \\(max_delay = '(\\w+)'(.*)\\) AS");
     private static final Pattern SITE_FILTER = Pattern.compile("site IN \\(([0-9, ]+)\\)");
 
-    private static final String ALL_REGIONS_OPTION = "regions = 'all'";
-
     private SkyWatchWorkload() {}
 
     /** Returns the statements that create the three tables, with the default retention if {@code retention} is null. */
@@ -109,28 +107,17 @@ public final class SkyWatchWorkload {
                 .distinct()
                 .map(LocalClusterOptions::formatRegionName)
                 .collect(Collectors.joining(","));
-        return addOption(query, "regions = '" + regionList + "'");
-    }
-
-    private static SkyWatchQuery addOption(SkyWatchQuery query, String option) {
         return new SkyWatchQuery(
                 query.name(),
                 query.family(),
-                query.sql().replace("WITH (max_delay", "WITH (" + option + ", max_delay"),
+                query.sql().replace("WITH (max_delay", "WITH (regions = '" + regionList + "', max_delay"),
                 query.maxDelayNanos(),
                 query.scattered(),
                 query.regionIndexes());
     }
 
-    /** Returns {@code query} with a chain in every region. Each region that it reads then has a subscriber. */
-    public static SkyWatchQuery placeChainsInAllRegions(SkyWatchQuery query) {
-        return addOption(query, ALL_REGIONS_OPTION);
-    }
-
     private static List<Integer> listOwnRegions(SkyWatchQuery query) {
-        return query.family() == QueryFamily.SITE_CLUSTER || query.sql().contains(ALL_REGIONS_OPTION)
-                ? query.regionIndexes()
-                : List.of();
+        return query.family() == QueryFamily.SITE_CLUSTER ? query.regionIndexes() : List.of();
     }
 
     private static List<Integer> listRegionIndexes(CharSequence sql, int regionCount) {
