@@ -117,9 +117,14 @@ class ListenCommandTest extends SingleNodeFixture {
                         .isInstanceOf(IOException.class);
             }
             ingest.waitForOutput("refused connection");
-            try (Socket trusted = sender.context().getSocketFactory().createSocket(LOOPBACK, port)) {
+            try (Socket transport = new Socket(LOOPBACK, port);
+                    Socket trusted =
+                            sender.context().getSocketFactory().createSocket(transport, "localhost", port, true)) {
                 trusted.getOutputStream().write(formatRows("1,1,10", "9,1,90").getBytes(StandardCharsets.UTF_8));
                 assertThat(readRecordUntil("tls", 8)).isEqualTo("1,11,10");
+                assertThat(transport.getInputStream().available())
+                        .as("unread bytes, with which a close is a reset")
+                        .isZero();
             }
         }
     }

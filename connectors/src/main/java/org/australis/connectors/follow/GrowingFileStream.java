@@ -111,10 +111,13 @@ public final class GrowingFileStream extends InputStream {
         }
     }
 
-    /** A writer that reopens the path need not repeat its header. After title lines, the next file is expected to have them too. */
+    /**
+     * A writer that reopens the path need not repeat its header, which this file may have inherited itself. After title lines,
+     * the next file is expected to have them too.
+     */
     public TextPosition createSuccessorStart() throws IOException {
         String head = new String(file.readBytesBefore(OpenFile.SAMPLE_BYTES), StandardCharsets.UTF_8);
-        return head.startsWith(lastPosition.formatText())
+        return head.indexOf(lastPosition.formatText()) <= 0
                 ? new TextPosition(0, 0, lastPosition.formatText(), "")
                 : TextPosition.START;
     }

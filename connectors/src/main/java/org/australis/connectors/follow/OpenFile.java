@@ -219,10 +219,6 @@ public final class OpenFile {
         return inode + " " + size + TIME_SEPARATOR + time + " " + computeChecksum(size);
     }
 
-    public TextPosition computeStartPosition() throws IOException {
-        return TextPosition.START.withFingerprint(computeFingerprint(0));
-    }
-
     /** Covers the first and the last {@link #SAMPLE_BYTES} bytes before {@code offset}. */
     private String computeChecksum(long offset) throws IOException {
         CRC32C checksum = new CRC32C();

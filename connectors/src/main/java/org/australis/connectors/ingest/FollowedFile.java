@@ -37,6 +37,9 @@ final class FollowedFile implements LiveInput, Closeable {
     /** The cursor's position while that is the start of a file, and no record has been read. */
     private @Nullable TextPosition unidentifiedStart;
 
+    /** The {@link TextPosition#formatText} that the current file has inherited. It also applies after a break. */
+    private volatile String inheritedFormatText = "";
+
     /** Waits until {@code path} exists. {@code isAppendOnly} is the user's word that nothing truncates its files. */
     FollowedFile(Path path, boolean isAppendOnly, Consumer<String> messages) throws IOException, InterruptedException {
         this.path = path;
@@ -68,7 +71,8 @@ final class FollowedFile implements LiveInput, Closeable {
 
     /** Returns the state at the start of the current file. */
     ReadState createInitialState() throws IOException {
-        return ReadState.createAt(watcher.getCurrentFile().computeStartPosition());
+        String fingerprint = watcher.getCurrentFile().computeFingerprint(0);
+        return ReadState.createAt(new TextPosition(0, 0, inheritedFormatText, fingerprint));
     }
 
     @Override
@@ -140,6 +144,7 @@ final class FollowedFile implements LiveInput, Closeable {
             }
             unidentifiedStart = null;
             start = stream.createSuccessorStart();
+            inheritedFormatText = start.formatText();
             watcher.removeCurrentFile();
             replacePreviousFile(file, stream.computeEndPosition());
         }

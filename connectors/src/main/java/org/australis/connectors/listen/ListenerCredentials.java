@@ -16,6 +16,12 @@ import org.australis.runtime.security.SecretFiles;
  * @param authority the certificates of the senders, or of the authorities that sign them
  */
 public record ListenerCredentials(Path certificate, Path key, Path authority) {
+    /**
+     * A TLS 1.3 ticket lasts at most 7 days, so the JDK sends none with this timeout. A sender that closes its socket with an
+     * unread ticket resets the connection, and discards the bytes that it has not yet transmitted.
+     */
+    private static final int SESSION_TIMEOUT_SECONDS = 8 * 24 * 3600;
+
     /** Returns an unbound socket that requires TLS 1.3 and a trusted certificate from each sender. */
     ServerSocket createServerSocket() throws IOException {
         String _ = SecretFiles.readOwnerOnlySecret(key);
@@ -24,6 +30,7 @@ public record ListenerCredentials(Path certificate, Path key, Path authority) {
                     .trustManager(authority.toFile())
                     .sslProvider(SslProvider.JDK)
                     .build();
+            context.sessionContext().setSessionTimeout(SESSION_TIMEOUT_SECONDS);
             SSLServerSocket socket =
                     (SSLServerSocket) context.context().getServerSocketFactory().createServerSocket();
             socket.setEnabledProtocols(new String[] {"TLSv1.3"});

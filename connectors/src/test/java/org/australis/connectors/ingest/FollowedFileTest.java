@@ -59,6 +59,24 @@ class FollowedFileTest {
     }
 
     @Test
+    void anInheritedHeaderAppliesToEachLaterFileAlsoAfterARestartAndABreak() throws Exception {
+        for (int value = 2; value <= 3; value++) {
+            Files.delete(path);
+            Files.writeString(path, "2027-01-01," + value + "\n");
+            assertThat(readValue()).isEqualTo(value);
+        }
+        closeFile();
+        Files.move(path, path.resolveSibling("live.1.csv"));
+        Files.writeString(path, "2027-01-01,4\n");
+        assertThat(tryRestart()).isTrue();
+        openReader();
+        assertThat(reader.pollChunk(Long.MAX_VALUE)).isNull();
+        state = file.createInitialState();
+        openReader();
+        assertThat(readValue()).isEqualTo(4);
+    }
+
+    @Test
     void aLineIsReadOnceItIsComplete() throws Exception {
         appendText(path, "2027-01-01,2\n2027-01-01,-");
         assertThat(readValue()).isEqualTo(2);
