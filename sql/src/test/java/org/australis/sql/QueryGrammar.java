@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Generates queries from the rules in random-queries.grammar, whose header describes the notation. */
 final class QueryGrammar {
     private static final Pattern INNERMOST_BRACES = Pattern.compile("\\{([^{}]*)}");
+    private static final Pattern SHARED_RULE = Pattern.compile("\\$(\\w+)");
     private static final Pattern DIALECT_PAIR = Pattern.compile("\\[([^~]*)~([^]]*)]");
 
     private final Map<String, List<String>> alternativesByRule = new HashMap<>();
@@ -60,6 +62,17 @@ final class QueryGrammar {
                 DIALECT_PAIR.matcher(text).replaceAll("$2"));
     }
 
+    /** Expands {@code rule}, which has one dialect and reads no WITH item. */
+    Query generateQuery(String rule, long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Map<String, String> expansionsByRule = new HashMap<>();
+        String text = SHARED_RULE
+                .matcher(expandRule(rule, 0, random))
+                .replaceAll(
+                        match -> expansionsByRule.computeIfAbsent(match.group(1), name -> expandRule(name, 0, random)));
+        return new Query(text, text);
+    }
+
     /** Expands a rule that may read the WITH items before {@code itemIndex}. */
     private String expandRule(String rule, int itemIndex, SplittableRandom random) {
         String text = "{" + rule + "}";
@@ -68,7 +81,7 @@ final class QueryGrammar {
                 List<String> choices = match.group(1).contains("|")
                         ? List.of(match.group(1).split("\\|", -1))
                         : alternativesByRule.get(match.group(1));
-                return choices.get(random.nextInt(choices.size()));
+                return Matcher.quoteReplacement(choices.get(random.nextInt(choices.size())));
             });
         }
         int otherIndex = random.nextBoolean() ? itemIndex - 1 : random.nextInt(Math.max(1, itemIndex));

@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
@@ -37,11 +38,21 @@ class RandomQueryTest {
 
     @Test
     void randomQueriesMatchDuckDb() throws Exception {
+        verifyQueries(new QueryGrammar()::generateQuery);
+    }
+
+    @Test
+    void queriesThatReadOneTableSeveralTimesMatchDuckDb() throws Exception {
         QueryGrammar grammar = new QueryGrammar();
+        grammar.addRules("repeated-reads.grammar");
+        verifyQueries(seed -> grammar.generateQuery("repeatedRead", seed));
+    }
+
+    private void verifyQueries(LongFunction<QueryGrammar.Query> generator) throws Exception {
         try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
             List<Future<Object>> runs = IntStream.range(FIRST_DATA_SET, FIRST_DATA_SET + DATA_SET_COUNT)
                     .mapToObj(dataSet -> executor.submit(() -> {
-                        verifyDataSet(grammar, dataSet);
+                        verifyDataSet(generator, dataSet);
                         return null;
                     }))
                     .toList();
@@ -88,10 +99,10 @@ class RandomQueryTest {
                         .anyMatch(failure.getMessage()::contains);
     }
 
-    private void verifyDataSet(QueryGrammar grammar, int dataSet) throws SQLException {
+    private void verifyDataSet(LongFunction<QueryGrammar.Query> generator, int dataSet) throws SQLException {
         try (QueryVerifier verifier = new QueryVerifier(dataSet, TestTables.Shape.selectShape(dataSet))) {
             for (int index = 0; index < QUERIES_PER_DATA_SET; index++) {
-                QueryGrammar.Query query = grammar.generateQuery((long) dataSet * QUERIES_PER_DATA_SET + index);
+                QueryGrammar.Query query = generator.apply((long) dataSet * QUERIES_PER_DATA_SET + index);
                 try {
                     int rowCount = verifyQuery(verifier, query);
                     nonEmptyCount.addAndGet(Integer.signum(rowCount));

@@ -133,3 +133,12 @@ LEFT JOIN (
   SELECT window_end, k, COUNT(*), SUM(x), MIN(tag), SUM(beam)
   FROM TABLE(CUMULATE(TABLE a, DESCRIPTOR(ts), INTERVAL '200' MILLISECOND, INTERVAL '2' SECOND))
   WHERE tag <> 'low' AND site <> 1 GROUP BY window_end, k) s ON l.window_end = s.window_end AND l.k = s.k;
+
+CREATE QUERY having_on_two_window_sizes AS
+SELECT l.window_start, l.k, l.n, s.n FROM (
+  SELECT window_start, window_end, k, COUNT(*) AS n FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '500' MILLISECOND))
+  GROUP BY window_start, window_end, k HAVING COUNT(*) >= 2) l
+JOIN (
+  SELECT window_start, window_end, k, COUNT(*) AS n FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '2' SECOND))
+  GROUP BY window_start, window_end, k HAVING COUNT(*) >= 4) s
+ON l.k = s.k AND l.window_start >= s.window_start AND l.window_start < s.window_end;

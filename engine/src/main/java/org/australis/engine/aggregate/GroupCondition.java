@@ -53,6 +53,8 @@ public record GroupCondition(long minRowCount, List<Expression> rowPredicates) {
                 && calc.input() instanceof PlanNode.WindowAggregate window
                 && window.phase() == PlanNode.WindowAggregate.Phase.FINAL
                 && window.slide() == window.size()
+                // A longer window needs the panes that fail its condition by themselves.
+                && window.size() == partial.size()
                 && window.calls().equals(partial.calls())
                 && window.input() instanceof PlanNode.Input input
                 && input.port() == port) {
