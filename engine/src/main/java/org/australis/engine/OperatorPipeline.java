@@ -324,6 +324,7 @@ final class OperatorPipeline implements Pipeline {
     @Override
     public void writeCheckpoint(WireWriter writer) {
         checkAtBoundary("writeCheckpoint");
+        acquireOperators();
         writer.writeVarLong(CHECKPOINT_VERSION);
         writer.writeVarLong(operators.length);
         writer.writeLong(lastBoundary);

@@ -48,7 +48,7 @@ public interface Pipeline {
      */
     Pipeline fork();
 
-    /** Writes the state. Call it only between {@link #advance} and the next {@link #accept}. */
+    /** Writes the state, which counts as a use for {@link #fork}. Call it only between {@link #advance} and the next {@link #accept}. */
     void writeCheckpoint(WireWriter writer);
 
     long estimateStateBytes();

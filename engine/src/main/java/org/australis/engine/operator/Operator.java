@@ -24,6 +24,7 @@ public interface Operator {
     /** Passes each large object that forks share to {@code visitor}, with its part of {@link #estimateStateBytes}. */
     default void visitImmutableParts(ObjLongConsumer<Object> visitor) {}
 
+    /** It may reorganize the state, so no other thread may use or fork the operator meanwhile. */
     void writeState(WireWriter writer);
 
     /** Restores state into a new operator. */
