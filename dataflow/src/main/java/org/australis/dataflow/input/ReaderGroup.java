@@ -116,18 +116,6 @@ final class ReaderGroup implements PartitionReader.Listener {
         return isUnused;
     }
 
-    /** Returns the same value for all selection versions that accept every buffered block. */
-    long normalizeVersion(long minVersion) {
-        if (oldestVersion < 0) {
-            oldestVersion = Long.MAX_VALUE;
-            for (PartitionReader partition : partitions) {
-                oldestVersion =
-                        Math.min(oldestVersion, partition.getInput().getBuffer().findFirstVersion(0));
-            }
-        }
-        return Math.max(minVersion, oldestVersion);
-    }
-
     /** See {@link ScanReader#findCoverage}. */
     InputCoverage findCoverage(long from, long limit, long minVersion) {
         return coverages.computeIfAbsent(
@@ -137,14 +125,14 @@ final class ReaderGroup implements PartitionReader.Listener {
     /** Returns the result of a recent read that is also the longest one up to {@code limit}, or null. */
     @Nullable
     InputRows findRows(ScanRead.Request request, long limit) {
-        ReadResult result = readResults.get(request);
+        ReadResult result = readResults.get(normalizeRequest(request));
         return result != null && (result.rows().to() == limit || result.rows().to() < Math.min(limit, result.limit()))
                 ? result.rows()
                 : null;
     }
 
     void recordRows(ScanRead.Request request, long limit, InputRows rows) {
-        readResults.put(request, new ReadResult(limit, rows));
+        readResults.put(normalizeRequest(request), new ReadResult(limit, rows));
     }
 
     /** Tells the scans what has changed, if that is due. */
@@ -203,6 +191,22 @@ final class ReaderGroup implements PartitionReader.Listener {
         coverages.clear();
         readResults.clear();
         oldestVersion = -1;
+    }
+
+    private ScanRead.Request normalizeRequest(ScanRead.Request request) {
+        return request.withMinVersion(normalizeVersion(request.minVersion()));
+    }
+
+    /** Returns the same value for all selection versions that accept every buffered block. It is valid only until the buffers change. */
+    private long normalizeVersion(long minVersion) {
+        if (oldestVersion < 0) {
+            oldestVersion = Long.MAX_VALUE;
+            for (PartitionReader partition : partitions) {
+                oldestVersion =
+                        Math.min(oldestVersion, partition.getInput().getBuffer().findFirstVersion(0));
+            }
+        }
+        return Math.max(minVersion, oldestVersion);
     }
 
     private void reportLiveSpans(List<ScanReader.Listener> receivers) {

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class ScanRead {
     /** The arguments of a read but its limit, and the {@link BlockFilter#minVersion} of its scan. */
     record Request(
-            long from, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, long minVersion) {}
+            long from, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, long minVersion) {
+        Request withMinVersion(long version) {
+            return new Request(from, streams, isCommittedOnly, isBacklog, maxRowCount, version);
+        }
+    }
 
     private final long from;
     private final long limit;

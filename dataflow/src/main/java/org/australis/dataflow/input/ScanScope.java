@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param streamPredicate the scan's own condition on streams, if it has one
  * @param matcher whether that condition accepts rows of a stream
  * @param isFinal whether the scan has ended with its streams, and ignores later streams and fences
- * @param rowsEnd later rows cannot affect the span of the query's version
  * @param selection without a restriction of streams, which the reader applies itself
  * @param isUrgent see {@link InputDemand}
  * @param needsPromptChanges whether input must not wait for a member's next regular send
@@ -32,7 +31,6 @@ record ScanScope(
         @Nullable Expression streamPredicate,
         Predicate<TableEntry.Stream> matcher,
         boolean isFinal,
-        long rowsEnd,
         Selection selection,
 
         long deadlineNanos,
@@ -55,7 +53,6 @@ record ScanScope(
                 query.getScan(scan).streamPredicate(),
                 stream -> query.matchesStream(scan, stream),
                 entry.scans().get(scan).lastMembershipVersion() < table.membershipVersion(),
-                entry.span().to(),
                 query.getSelection(scan).withStreams(null),
                 deadlineNanos,
                 isUrgent,

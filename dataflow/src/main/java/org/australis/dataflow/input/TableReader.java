@@ -114,9 +114,7 @@ final class TableReader implements ScanReader {
 
     @Override
     public InputCoverage findCoverage(long from, long limit) {
-        return from >= scope.rowsEnd()
-                ? new InputCoverage(limit, getStreams(), BitSets.EMPTY)
-                : group.findCoverage(from, Math.min(limit, scope.rowsEnd()), minVersion);
+        return group.findCoverage(from, limit, minVersion);
     }
 
     @Override
@@ -125,18 +123,11 @@ final class TableReader implements ScanReader {
         if (from >= limit) {
             throw new IllegalArgumentException("cannot read the empty span " + new Span(from, limit));
         }
-        boolean needsRows = from < scope.rowsEnd();
-        long end = needsRows ? Math.min(limit, scope.rowsEnd()) : limit;
-        ScanRead.Request request = new ScanRead.Request(
-                from,
-                needsRows ? streams : BitSets.EMPTY,
-                isCommittedOnly,
-                isBacklog,
-                maxRowCount,
-                group.normalizeVersion(minVersion));
-        InputRows rows = group.findRows(request, end);
+        ScanRead.Request request =
+                new ScanRead.Request(from, streams, isCommittedOnly, isBacklog, maxRowCount, minVersion);
+        InputRows rows = group.findRows(request, limit);
         CompletableFuture<InputRows> result =
-                rows == null ? startRead(request, end) : CompletableFuture.completedFuture(rows);
+                rows == null ? startRead(request, limit) : CompletableFuture.completedFuture(rows);
         if (hasFetched) {
             Futures.addCallbacks(result, _ -> refusals.forEach(refusal -> refusal.recordRead(from)), _ -> {});
         }

@@ -21,7 +21,6 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.selection.Selection;
-import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.member.InputServer;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.ingest.LocalPartitions;
@@ -206,17 +205,7 @@ final class InputCluster {
     /** Opens a reader of all streams, with a deadline of 2 s. */
     ScanReader openReader(Selection selection, boolean isUrgent) {
         ScanScope scope = new ScanScope(
-                1,
-                table,
-                table.streams(),
-                null,
-                _ -> true,
-                false,
-                Timestamps.END,
-                selection,
-                2 * SECOND,
-                isUrgent,
-                isUrgent);
+                1, table, table.streams(), null, _ -> true, false, selection, 2 * SECOND, isUrgent, isUrgent);
         return service.openReader(scope, new ScanReader.Listener() {
             @Override
             public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {

@@ -17,6 +17,9 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.io.Capacities;
+import org.australis.core.selection.ColumnRange;
+import org.australis.core.selection.RangeFilter;
+import org.australis.core.selection.Selection;
 import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.dataflow.input.wire.InputRequest;
@@ -344,6 +347,30 @@ class InputProtocolTest {
 
         assertThat(cluster.liveSpans).isNotEmpty();
         assertThat(reader.findStallCause()).extracting(MissingInput::cause).containsExactly(MissingInput.Cause.SILENT);
+    }
+
+    @Test
+    void readThatBeginsWithAnEmptyBufferDoesNotGetTheRowsOfANarrowerSelection() {
+        // Both fetches must end between two polls, which discard the shared results.
+        InputCluster local = new InputCluster(1, CAPACITIES, List.of("home", "home"), true, _ -> "home");
+        local.members.forEach(member -> member.commitHistory(1));
+        ScanReader narrowReader = local.openReader(selectValuesUpTo(4), false);
+        local.world.runFor(SECOND + SECOND / 50);
+        CompletableFuture<InputRows> narrowRead = narrowReader.read(0, 50, BOTH_STREAMS, true, true, 100);
+        local.world.runFor(1);
+
+        ScanReader wideReader = local.openReader(selectValuesUpTo(9), false);
+        CompletableFuture<InputRows> wideRead = wideReader.read(0, 50, BOTH_STREAMS, true, true, 100);
+
+        assertThat(listRows(local.world.await(narrowRead, SECOND))).hasSize(5);
+        assertThat(listRows(local.world.await(wideRead, SECOND))).hasSize(10);
+    }
+
+    private static Selection selectValuesUpTo(long maxValue) {
+        return new Selection(
+                null,
+                List.of(0, 1, 2),
+                RangeFilter.fromRange(ColumnRange.createInterval(InputCluster.VALUE_COLUMN, 0, maxValue)));
     }
 
     private InputRows readOffer(ScanReader reader) {
