@@ -20,6 +20,9 @@ interface LaneInput {
     /** Returns the largest boundary that has started a deadline. No tentative lane passes it. */
     long getLiveFrontier();
 
+    /** Returns the time from which a later version of the query has the output, or {@code Timestamps.END}. No lane passes it. */
+    long getVersionEnd();
+
     /** Returns the coverage from {@code from} until it changes, or until {@code limit}. */
     Coverage findCoverage(long from, long limit);
 }

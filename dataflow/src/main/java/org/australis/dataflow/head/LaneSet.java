@@ -126,7 +126,8 @@ final class LaneSet {
 
     /** Returns whether {@code lane} is about to read overdue input. */
     boolean hasOverdueInput(Lane lane) {
-        return overdueInput.overlapsSpan(lane.getFrontier(), Timestamps.add(lane.getFrontier(), HORIZON));
+        return overdueInput.overlapsSpan(
+                lane.getFrontier(), Math.min(input.getVersionEnd(), Timestamps.add(lane.getFrontier(), HORIZON)));
     }
 
     /** Returns whether overdue input has no output because a tentative step has failed. */
@@ -169,7 +170,10 @@ final class LaneSet {
             long limit = Math.min(input.getStableFrontier(), warmUpEnd);
             return from < limit ? new StepPlan(from, limit, StreamSets.EMPTY, false, limit < warmUpEnd) : null;
         }
-        long planLimit = Math.min(warmUpEnd, lane.findPlanLimit(NEAR_DISTANCE));
+        if (lane.getFrontier() >= input.getVersionEnd()) {
+            return null;
+        }
+        long planLimit = Math.min(Math.min(warmUpEnd, input.getVersionEnd()), lane.findPlanLimit(NEAR_DISTANCE));
         if (from < lane.getDueEnd()) {
             return planDueStep(lane, input.findCoverage(from, Math.min(lane.getDueEnd(), planLimit)));
         }
@@ -278,13 +282,13 @@ final class LaneSet {
 
             discardRedundantLanes(nowNanos);
         }
-        long end = Timestamps.END;
+        long end = input.getVersionEnd();
         for (Lane parent : lanes.reversed()) {
             boolean isForemost = parent.equals(getForemostLane());
             long minStart =
                     parent.getCursor() < failedStepEnd ? Timestamps.add(failedStepEnd, lookback) : Timestamps.BEGINNING;
             List<StreamSpans.Run> due = overdueInput.listRuns(Math.max(parent.getFrontier(), minStart), end);
-            end = parent.getFrontier();
+            end = Math.min(end, parent.getFrontier());
             if (due.isEmpty()) {
                 lastCurrentNanos = isForemost ? nowNanos : lastCurrentNanos;
             } else if (isForemost || nowNanos >= nextTrailingForkNanos) {
@@ -536,7 +540,7 @@ final class LaneSet {
 
     private void discardBeforeStableFrontier() {
         long frontier = getStableLane().getFrontier();
-        discardSnapshots(snapshot -> snapshot.getCursor() <= frontier);
+        discardSnapshots(snapshot -> lanes.size() == 1 || snapshot.getCursor() <= frontier);
         readInput.removeBefore(frontier);
         overdueInput.removeBefore(frontier);
         for (Lane lane : listTentativeLanes()) {

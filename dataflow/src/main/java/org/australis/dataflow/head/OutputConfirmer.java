@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutputConfirmer {
     private final LaneStates states;
-    private final LaneInput input;
+    private final SUnion input;
     private final StageOutput output;
     private final ScanErrorCounter scanErrors;
     private final ConfirmableOutput confirmable;
@@ -32,7 +32,7 @@ final class OutputConfirmer {
     private long nextSampleNanos = Long.MIN_VALUE;
 
     OutputConfirmer(
-            Timeouts timeouts, LaneStates states, LaneInput input, StageOutput output, ScanErrorCounter scanErrors) {
+            Timeouts timeouts, LaneStates states, SUnion input, StageOutput output, ScanErrorCounter scanErrors) {
         sampleIntervalNanos = timeouts.failureTimeoutNanos();
         this.states = states;
         this.input = input;
@@ -46,9 +46,12 @@ final class OutputConfirmer {
         return confirmable;
     }
 
+    /** A step that was running when the streams changed has the label of the earlier version, and may lack an added stream. */
     void recordTentativeOutput(int laneNumber, LaneState state, EncodedBucket encoded, ErrorCounts errors) {
         Bucket bucket = encoded.bucket();
-        if (bucket.isComplete()) {
+        if (bucket.isComplete()
+                && bucket.label().membershipVersion()
+                        == input.getInputs().getIndex().getMembershipVersion()) {
             confirmable.addEntry(new ConfirmableOutput.Entry(
                     laneNumber,
                     bucket.from(),

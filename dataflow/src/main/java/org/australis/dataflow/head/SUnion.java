@@ -122,6 +122,11 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     }
 
     @Override
+    public long getVersionEnd() {
+        return query.getEntry().span().to();
+    }
+
+    @Override
     public Coverage findCoverage(long from, long limit) {
         return inputs.findCoverage(from, limit);
     }

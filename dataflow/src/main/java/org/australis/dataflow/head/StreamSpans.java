@@ -47,9 +47,9 @@ final class StreamSpans {
         }
     }
 
-    /** Removes the runs that end by {@code time}. A run that continues keeps its start. */
+    /** Removes the runs that end before {@code time}. A run that reaches it keeps its start, since it may yet be continued. */
     void removeRunsBefore(long time) {
-        removeBefore(Objects.requireNonNullElse(streamsByStart.floorKey(time), Timestamps.BEGINNING));
+        removeBefore(Objects.requireNonNullElse(streamsByStart.lowerKey(time), Timestamps.BEGINNING));
     }
 
     /** Replaces the streams at each time of {@code [from, to)} by their image under {@code function}. */

@@ -51,8 +51,15 @@ final class HeadFixture implements StageOutput {
 
     private static final Schema SCHEMA = Schema.of(new Field("ts", DataType.TIMESTAMP));
 
-    /** A catalog that never changes. */
-    private record FixedCatalog(TableEntry table) implements Catalog, CatalogSnapshot {
+    /** A catalog of one table. */
+    private static final class TableCatalog implements Catalog, CatalogSnapshot {
+        private TableEntry table = new TableEntry(
+                new TableDefinition("events", SCHEMA, false, 0, -1, -1, Map.of()),
+                0,
+                Stream.of("a", "b")
+                        .map(name -> new TableEntry.Stream(name, "", "region", 0, 0))
+                        .toList());
+
         @Override
         public CatalogSnapshot getSnapshot() {
             return this;
@@ -97,7 +104,9 @@ final class HeadFixture implements StageOutput {
     private final StepResources resources = new StepResources(environment.scheduler(), environment.capacities());
     private final Feed feed;
     private final List<Segment> tentativeSegments = new ArrayList<>();
-    private final InMemoryScanReader reader;
+    private final InMemoryScanReader reader = new InMemoryScanReader();
+    private final TableCatalog catalog = new TableCatalog();
+    private final DeployedQuery query;
     private final LaneDriver driver;
     private int nextTick;
 
@@ -107,17 +116,21 @@ final class HeadFixture implements StageOutput {
     }
 
     HeadFixture(long cursor, long stageLookback) {
+        this(cursor, SECOND, stageLookback);
+    }
+
+    /** A {@code scanLookback} below a second suits only tests that check no counts. */
+    HeadFixture(long cursor, long scanLookback, long stageLookback) {
         feed = new Feed(environment.storage(), "output", cursor);
-        DeployedQuery query = createQuery(environment.capacities(), stageLookback);
+        query = createQuery(environment.capacities(), scanLookback, stageLookback);
         MissingInput identity = query.describeFragment(MissingInput.Cause.BACKLOG, 0, 0);
         HeadProgram program = HeadProgram.compileScans(
                 query, PlanFragment.FIRST, query.compile(new QueryPlan.StageInput(false, 0), identity));
-        HeadContext context =
-                new HeadContext(environment, resources, (_, _, listener) -> new InMemoryScanReader(2, listener));
+        HeadContext context = new HeadContext(
+                environment, resources, (_, _, listener) -> reader.reopen(catalog.table.streams(), listener));
 
         SUnion union = new SUnion(
                 context.input(), query, List.of(0), DEADLINE_NANOS, context.ticker()::requestTick, new LaneHooks() {});
-        reader = (InMemoryScanReader) union.getInputs().getReaders().getFirst();
         driver = new LaneDriver(
                 context,
                 union,
@@ -155,6 +168,27 @@ final class HeadFixture implements StageOutput {
     void commitRows() {
         reader.commitRows(nextTick * TICK);
         world.runFor(SECOND);
+    }
+
+    void addStream(String name, long start) {
+        TableEntry table = catalog.table;
+        long version = table.membershipVersion() + 1;
+        catalog.table = new TableEntry(
+                table.definition(),
+                version,
+                Stream.concat(
+                                table.streams().stream(),
+                                Stream.of(new TableEntry.Stream(name, "", "region", start, version)))
+                        .toList());
+        assertThat(driver.tryUpdateStreams()).isTrue();
+    }
+
+    void replaceQuery(long boundary) {
+        query.update(query.getEntry().markReplaced(boundary));
+    }
+
+    List<Segment> listTentativeSegments() {
+        return tentativeSegments;
     }
 
     List<Long> listStableCounts() {
@@ -228,7 +262,7 @@ final class HeadFixture implements StageOutput {
                 .toList();
     }
 
-    private static DeployedQuery createQuery(Capacities capacities, long stageLookback) {
+    private DeployedQuery createQuery(Capacities capacities, long scanLookback, long stageLookback) {
         PlanNode count = new PlanNode.WindowAggregate(
                 new PlanNode.Input(0, SCHEMA),
                 PlanNode.WindowAggregate.Phase.SINGLE,
@@ -245,7 +279,7 @@ final class HeadFixture implements StageOutput {
                         new Field("row_count", DataType.BIGINT))));
         QueryPlan plan = new QueryPlan(
                 count.schema(),
-                List.of(new QueryPlan.Scan("events", null, count, SECOND, List.of())),
+                List.of(new QueryPlan.Scan("events", null, count, scanLookback, List.of())),
                 List.of(new QueryPlan.Stage(
                         List.of(new QueryPlan.StageInput(true, 0)),
                         new PlanNode.Input(0, count.schema()),
@@ -255,12 +289,6 @@ final class HeadFixture implements StageOutput {
                 List.of(),
                 0,
                 0);
-        TableEntry table = new TableEntry(
-                new TableDefinition("events", SCHEMA, false, 0, -1, -1, Map.of()),
-                0,
-                Stream.of("a", "b")
-                        .map(name -> new TableEntry.Stream(name, "", "region", 0, 0))
-                        .toList());
         QueryEntry entry = new QueryEntry(
                 1,
                 "counts",
@@ -273,6 +301,6 @@ final class HeadFixture implements StageOutput {
                 false,
                 List.of(new QueryEntry.ScanAssignment(DEADLINE_NANOS, Long.MAX_VALUE)),
                 List.of(new QueryEntry.StageAssignment(DEADLINE_NANOS, List.of(List.of("node")))));
-        return new DeployedQuery(new FixedCatalog(table), entry, capacities);
+        return new DeployedQuery(catalog, entry, capacities);
     }
 }

@@ -37,17 +37,34 @@ final class InMemoryScanReader implements ScanReader {
 
     private record StreamRow(int stream, long time) {}
 
-    private final BitSet streams = new BitSet();
+    private BitSet streams = new BitSet();
     private final StreamSpans received = new StreamSpans();
     private final List<StreamRow> rows = new ArrayList<>();
-    private final Listener listener;
+    private Listener listener;
+    private Runnable decodeListener = () -> {};
     private InputSession session = new InputSession();
     private long committedFrontier = Timestamps.BEGINNING;
 
-    InMemoryScanReader(int streamCount, Listener listener) {
-        this.listener = listener;
-        streams.set(0, streamCount);
-        received.addSpan(streams, Timestamps.BEGINNING, 0);
+    /** Stands for a new reader of the same rows, at a version with {@code tableStreams}. */
+    ScanReader reopen(List<TableEntry.Stream> tableStreams, Listener newListener) {
+        listener = newListener;
+        streams = new BitSet();
+        for (int stream = 0; stream < tableStreams.size(); stream++) {
+            streams.set(stream);
+            BitSet addedStream = new BitSet();
+            addedStream.set(stream);
+            received.addSpan(
+                    addedStream, Timestamps.BEGINNING, tableStreams.get(stream).start());
+        }
+        return this;
+    }
+
+    /** Runs {@code task} once, after the next step has started and before it ends. */
+    void runDuringNextStep(Runnable task) {
+        decodeListener = () -> {
+            decodeListener = () -> {};
+            task.run();
+        };
     }
 
     void receiveSegment(int stream, Span span, int rowCount, long originNanos) {
@@ -118,7 +135,14 @@ final class InMemoryScanReader implements ScanReader {
                 .mapToLong(StreamRow::time)
                 .toArray();
         Batch batch = new Batch(times.length, times, new Column[] {new Column.Longs(times, null)});
-        return CompletableFuture.completedFuture(new InputRows(limit, times.length, () -> List.of(batch), session));
+        return CompletableFuture.completedFuture(new InputRows(
+                limit,
+                times.length,
+                () -> {
+                    decodeListener.run();
+                    return List.of(batch);
+                },
+                session));
     }
 
     @Override

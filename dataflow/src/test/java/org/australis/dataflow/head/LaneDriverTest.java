@@ -10,6 +10,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.AbsentSpan;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +103,43 @@ class LaneDriverTest {
         head.commitRows();
 
         assertThat(head.listStableCounts()).containsExactly(20L, 20L, 20L, 21L, 20L, 20L);
+    }
+
+    @Test
+    void stepThatRunsWhileAStreamIsAddedIsComputedAgain() {
+        long start = 4 * SECOND - HeadFixture.TICK;
+        head.sendLiveRows(start, 0, 1);
+        head.getReader().runDuringNextStep(() -> head.addStream("c", start));
+        head.sendLiveRows(4 * SECOND, 0, 1);
+        assertThat(head.listTentativeCounts()).hasSize(4).containsOnly(20L);
+
+        head.getReader().receiveSegment(2, new Span(start, 4 * SECOND), 3, OriginTimeline.NO_ORIGIN);
+        head.commitRows();
+
+        assertThat(head.listStableCounts()).containsExactly(20L, 20L, 20L, 23L);
+    }
+
+    @Test
+    void replacedVersionHasNoTentativeOutputBeyondItsEnd() {
+        head.sendLiveRows(3 * SECOND, 0);
+        head.replaceQuery(5 * SECOND);
+
+        head.sendLiveRows(60 * SECOND, 0);
+
+        assertThat(head.listTentativeSegments().getLast().to()).isEqualTo(5 * SECOND);
+        assertThat(head.countLanes()).isEqualTo(2);
+    }
+
+    @Test
+    void labelOfAQueryWithoutLookbackIsConstantDuringAnOutage() {
+        HeadFixture filter = new HeadFixture(0, 0, 0);
+
+        filter.sendLiveRows(30 * SECOND, 0);
+
+        assertThat(filter.listTentativeSegments())
+                .hasSizeGreaterThan(100)
+                .extracting(Segment::getLabel)
+                .containsOnly(filter.getNewestLabel());
     }
 
     @Test

@@ -138,6 +138,11 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
     }
 
     @Override
+    public long getVersionEnd() {
+        return Timestamps.END;
+    }
+
+    @Override
     public Coverage findCoverage(long from, long limit) {
         int tick = (int) (from / TICK);
         BitSet received = receivedByTick.get(tick);

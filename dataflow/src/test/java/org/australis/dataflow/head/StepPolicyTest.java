@@ -96,6 +96,18 @@ class StepPolicyTest implements LaneInput, LaneSet.Listener {
         assertThat(lanes.getLanes()).hasSize(2).doesNotContain(trailingLane);
     }
 
+    @Test
+    void snapshotsOfAFailedLaneEndWhenTheLastTentativeLaneIsPromoted() {
+        LaneSet lanes = createLanes(60 * SECOND);
+        Lane trailingLane = readLateInput(lanes);
+        lanes.discardLane(lanes.getForemostLane());
+        assertThat(lanes.getSnapshots()).isNotEmpty();
+
+        lanes.promoteLane(trailingLane);
+
+        assertThat(lanes.getSnapshots()).isEmpty();
+    }
+
     @Override
     public BitSet getStreams() {
         return StreamSets.computeUnion(PRESENT_STREAM, LATE_STREAM);
@@ -109,6 +121,11 @@ class StepPolicyTest implements LaneInput, LaneSet.Listener {
     @Override
     public long getLiveFrontier() {
         return LIVE_FRONTIER;
+    }
+
+    @Override
+    public long getVersionEnd() {
+        return Timestamps.END;
     }
 
     @Override
