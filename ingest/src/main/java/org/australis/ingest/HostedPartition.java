@@ -200,7 +200,7 @@ final class HostedPartition implements Member.Listener {
                 member.getClocks().getMedianTime(),
                 Timestamps.BEGINNING,
                 (span, callback) -> RowTimeSearch.findRowTime(store.getLog(), span, callback));
-        long limit = trimLimit.requestLimit(store.getLog().findTrimmableEnd(expiredBefore));
+        long limit = trimLimit.requestLimit(store.getLog(), expiredBefore);
         long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(trimBlockers.isEmpty() ? retentionStart : Timestamps.BEGINNING);

@@ -62,6 +62,23 @@ class HistoryRetentionTest {
     }
 
     @Test
+    void retentionCountsFromTheSlowestStreamOfAnyRegion() {
+        script.createStream(ScriptedCluster.READINGS, 2);
+        script.commitSegment(2, 0, 10, new ScriptedCluster.Reading(5, 5));
+        replaySeconds(600);
+        script.world.runFor(40 * SECOND);
+        assertThat(getTrimLimit()).isEqualTo(BEGINNING);
+
+        script.commitSegment(2, 10, 300);
+        script.world.runFor(40 * SECOND);
+        assertThat(getTrimLimit()).isBetween(80 * SECOND, 100 * SECOND);
+
+        script.cluster.executeSql("ALTER STREAM '2' INTO readings CLOSE");
+        script.world.runFor(40 * SECOND);
+        assertThat(getTrimLimit()).isBetween(380 * SECOND, 400 * SECOND);
+    }
+
+    @Test
     void queryReadsTheRowsBeforeALostChunk() {
         replaySeconds(60);
         script.world.runFor(5 * SECOND);

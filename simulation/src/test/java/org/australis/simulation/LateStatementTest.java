@@ -1,5 +1,6 @@
 package org.australis.simulation;
 
+import org.australis.catalog.Transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -41,6 +42,7 @@ class LateStatementTest extends FailingQueryFixture {
         createQuery(PAIRS);
         script.commitSegment(2, 0, 800);
         outlastRetention();
+        trimBeyondTheBacklog();
         script.commitSegment(
                 2,
                 800,
@@ -226,6 +228,7 @@ class LateStatementTest extends FailingQueryFixture {
         script.createStream(READINGS, 2);
         createQuery(select);
         outlastRetention();
+        trimBeyondTheBacklog();
         script.commitSegment(
                 2,
                 0,
@@ -235,5 +238,13 @@ class LateStatementTest extends FailingQueryFixture {
                         .toArray(Reading[]::new));
         script.world.runFor(15 * SECOND);
         assertThat(script.showQueries().getFirst()).contains("failed");
+    }
+
+    /** The limit can rise between the commit of a backlog and the failure of its query. Setting it here avoids that race. */
+    private void trimBeyondTheBacklog() {
+        Transaction transaction = Transaction.create();
+        transaction.put(TrimLimitEntry.KIND, READINGS, new TrimLimitEntry((nextSecond - 600) * SECOND));
+        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+        script.world.runFor(5 * SECOND);
     }
 }

@@ -83,6 +83,22 @@ public final class PartitionCaller {
     }
 
     /**
+     * Returns a lower bound of the committed frontiers of the streams of {@code table} in {@code snapshot}, or {@code Timestamps.END} if
+     * all are closed. Fails if no member of some partition answers.
+     */
+    public CompletableFuture<Long> fetchSlowestFrontier(CatalogSnapshot snapshot, String table, long timeoutNanos) {
+        List<TableEntry.Stream> streams = snapshot.get(TableEntry.KIND, table).streams();
+        return Futures.collectAll(listPartitions(snapshot, table).stream()
+                        .map(entry -> call(entry, StreamMethods.GET_PROGRESS, entry.id(), timeoutNanos)
+                                .thenApply(progress -> progress.findSlowestFrontier(streams.stream()
+                                        .filter(stream -> stream.region()
+                                                .equals(entry.id().region()))
+                                        .toList())))
+                        .toList())
+                .thenApply(frontiers -> frontiers.stream().reduce(Timestamps.END, Math::min));
+    }
+
+    /**
      * Calls {@code method}, which is {@link StreamMethods#PROBE_FENCE} or {@link StreamMethods#FENCE}, with the next membership
      * version of each partition's table. Probe first: while one partition does not answer, the others' fences block stable output.
      *

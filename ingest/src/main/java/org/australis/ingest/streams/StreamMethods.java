@@ -1,5 +1,6 @@
 package org.australis.ingest.streams;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.stream.Collectors;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus;
@@ -87,6 +89,16 @@ public final class StreamMethods {
                                     .max()
                                     .orElseThrow()))
                     .toList());
+        }
+
+        /** A stream whose creation is not committed counts with its start. */
+        long findSlowestFrontier(List<TableEntry.Stream> streams) {
+            Map<String, Long> frontiersByName = new HashMap<>();
+            groups.forEach(
+                    group -> group.names().forEach(name -> frontiersByName.put(name, group.committedFrontier())));
+            return streams.stream()
+                    .mapToLong(stream -> frontiersByName.getOrDefault(stream.name(), stream.start()))
+                    .reduce(Timestamps.END, Math::min);
         }
     }
 
