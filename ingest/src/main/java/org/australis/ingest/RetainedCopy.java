@@ -6,6 +6,7 @@ import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.ingest.replication.CopyState;
 import org.australis.ingest.replication.Member;
+import org.australis.ingest.state.PartitionState;
 import org.australis.protocol.source.LogPosition;
 
 /** A node's copy of a partition, which is not trimmed until {@link #resumeTrimming}. A backup reads its files. Use it on the event loop. */
@@ -67,6 +68,12 @@ public final class RetainedCopy {
 
     public boolean isCommitted(LogPosition position) {
         return member.getStore().getCommitted().getOutline().contains(position);
+    }
+
+    /** Returns the membership version of the last logged fence, or 0. */
+    public long getFenceVersion() {
+        List<PartitionState.Fence> fences = member.getStore().getLogged().getFences();
+        return fences.isEmpty() ? 0 : fences.getLast().membershipVersion();
     }
 
     public List<String> listPausedStreams() {

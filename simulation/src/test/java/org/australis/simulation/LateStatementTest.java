@@ -1,6 +1,5 @@
 package org.australis.simulation;
 
-import org.australis.catalog.Transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,6 +9,7 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.simulation.ScriptedCluster.Reading;

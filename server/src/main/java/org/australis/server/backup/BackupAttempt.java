@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogImage;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
@@ -22,7 +23,7 @@ import org.australis.server.backup.BackupMethods.PausedStream;
 import org.australis.server.backup.BackupMethods.SourceFile;
 import org.australis.server.backup.Manifest.StoredFile;
 
-/** Captures and downloads the whole cluster once. The captures count only if the catalog has the same definitions before and after them. */
+/** Captures and downloads the whole cluster once. The captures count only if the catalog has the same definitions before and after them, and has resolved their fences. */
 final class BackupAttempt {
     private record StoredCatalog(StoredFile file, CatalogImage image) {}
 
@@ -57,6 +58,9 @@ final class BackupAttempt {
         if (!catalog.image().hasSameDefinitions(earlierImage)) {
             throw BackupMethods.createRetryError("the catalog has changed while the files were captured");
         }
+        capturesByNode.values().stream()
+                .flatMap(List::stream)
+                .forEach(capture -> requireResolvedFences(capture, catalog.image()));
         List<StoredFile> files = ConcurrentTasks.mapAll(
                         List.copyOf(sessions.getReports().keySet()),
                         node -> downloadFiles(node, capturesByNode.getOrDefault(node, List.of())))
@@ -94,6 +98,15 @@ final class BackupAttempt {
                             .add(sessions.callNode(request.getKey(), BackupMethods.CAPTURE_FILES, request.getValue())));
         }
         return capturesByNode;
+    }
+
+    /** A restored cluster would resolve an open fence without its statement, and compute other output from the input after it. */
+    private static void requireResolvedFences(Capture capture, CatalogImage image) {
+        capture.fenceVersionsByTable().forEach((table, version) -> {
+            if (version > image.state().get(TableEntry.KIND, table).membershipVersion()) {
+                throw BackupMethods.createRetryError("a statement on table " + table + " is in progress");
+            }
+        });
     }
 
     private List<StoredFile> downloadFiles(String node, List<Capture> captures) {

@@ -48,7 +48,8 @@ final class BackupMethods {
 
     record CaptureRequest(long sessionId, List<FragmentId> fragments, List<PartitionEntry> partitions) {}
 
-    record Capture(List<SourceFile> files, List<PausedStream> pausedStreams) {}
+    /** {@code fenceVersionsByTable} has the membership version of the last fence in the captured partitions. */
+    record Capture(List<SourceFile> files, List<PausedStream> pausedStreams, Map<String, Long> fenceVersionsByTable) {}
 
     record PausedStream(String table, String name) {}
 

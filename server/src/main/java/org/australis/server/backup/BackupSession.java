@@ -95,12 +95,14 @@ final class BackupSession {
     CompletableFuture<Capture> captureFiles(CaptureRequest request) {
         List<SourceDirectory> directories = new ArrayList<>();
         List<PausedStream> pausedStreams = new ArrayList<>();
+        Map<String, Long> fenceVersionsByTable = new TreeMap<>();
         for (FragmentId id : request.fragments()) {
             directories.add(new SourceDirectory(id.toDirectory(), id.toDirectory(), FRAGMENT_FILE.asMatchPredicate()));
         }
         for (PartitionEntry entry : request.partitions()) {
             RetainedCopy copy = getCompleteCopy(entry);
             capturedPositions.put(copy, copy.getLastPosition());
+            fenceVersionsByTable.merge(entry.id().table(), copy.getFenceVersion(), Math::max);
             copy.listPausedStreams()
                     .forEach(name ->
                             pausedStreams.add(new PausedStream(entry.id().table(), name)));
@@ -117,7 +119,7 @@ final class BackupSession {
                     return runBlocking(() -> describeFiles(snapshot, snapshotIndex, restoredPaths));
                 });
         pendingCaptures = CompletableFuture.allOf(pendingCaptures, files);
-        return files.thenApply(list -> new Capture(list, pausedStreams));
+        return files.thenApply(list -> new Capture(list, pausedStreams, fenceVersionsByTable));
     }
 
     void resumeTrimming() {
