@@ -116,6 +116,17 @@ class SelectTest extends SelectFixture {
     }
 
     @Test
+    void namedSpanFailsWhileAStreamLags() {
+        admin.executeSql(
+                "CREATE TABLE skewed (ts TIMESTAMP(6) NOT NULL); CREATE STREAM 's' INTO skewed WITH (region = 'r01'); CREATE STREAM 'silent' INTO skewed WITH (region = 'r02')");
+        sendRow("skewed", Timestamps.BEGINNING, 3600);
+        String select = "SELECT COUNT(*) FROM skewed WHERE ts >= '2020-01-01'";
+        assertThatThrownBy(() -> selectRows(admin, select)).hasMessageContaining("the boundary of stream 'silent'");
+        admin.executeSql("ALTER STREAM 'silent' INTO skewed PAUSE");
+        assertThat(selectRows(admin, select)).containsExactly("1");
+    }
+
+    @Test
     void rolesDecideWhatATokenReads() {
         try (AustralisClient reader = connectAs(Role.READ);
                 AustralisClient tableReader = connectAs(Role.READ_TABLES);

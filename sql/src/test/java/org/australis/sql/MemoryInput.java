@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -16,6 +17,9 @@ final class MemoryInput implements SelectInput {
     final List<Request> requests = new ArrayList<>();
     long retainedFrom = Timestamps.BEGINNING;
     long frontier = Timestamps.END;
+    /** The frontiers that differ from {@link #frontier}. */
+    final Map<String, Long> frontiersByTable = new HashMap<>();
+
     int openReaderCount;
     int readRowCount;
 
@@ -35,13 +39,16 @@ final class MemoryInput implements SelectInput {
     public Extent getExtent(Request request) {
         long[] times = sortTimes(rowsByTable.get(request.table().name()));
         return new Extent(
-                retainedFrom, frontier, times.length == 0 ? Timestamps.BEGINNING : times[times.length - 1] + 1, "");
+                retainedFrom,
+                getFrontier(request),
+                times.length == 0 ? Timestamps.BEGINNING : times[times.length - 1] + 1,
+                "");
     }
 
     @Override
     public Reader openReader(Request request) {
         assertThat(request.span().from()).isBetween(retainedFrom, request.span().to() - 1);
-        assertThat(request.span().to()).isLessThanOrEqualTo(frontier);
+        assertThat(request.span().to()).isLessThanOrEqualTo(getFrontier(request));
         requests.add(request);
         openReaderCount++;
         Batch rows = rowsByTable
@@ -72,6 +79,10 @@ final class MemoryInput implements SelectInput {
                 openReaderCount--;
             }
         };
+    }
+
+    private long getFrontier(Request request) {
+        return frontiersByTable.getOrDefault(request.table().name(), frontier);
     }
 
     private static long[] sortTimes(Batch rows) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
@@ -19,6 +20,7 @@ import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
@@ -82,6 +84,34 @@ final class ClusterInput implements SelectInput {
         this.admission = admission;
     }
 
+    /**
+     * Fails unless the tables and views of {@code dependencies} are those of the current catalog. A stale copy could lack streams, or have a
+     * dropped view or reference table. A cut-off node still serves records.
+     */
+    void requireCurrentDefinitions(List<String> dependencies) {
+        if (catalogRead.isConfirmed()) {
+            return;
+        }
+        List<String> names = dependencies.stream()
+                .filter(name ->
+                        snapshot.find(TableEntry.KIND, name) != null || snapshot.find(ViewEntry.KIND, name) != null)
+                .toList();
+        if (names.isEmpty()) {
+            return;
+        }
+        CatalogSnapshot current = cursor.await(Futures.prefixError(
+                process.submit(storedData::readConfirmedCatalog),
+                "cannot confirm the definition of " + String.join(", ", names)));
+        for (String name : names) {
+            if (Stream.of(TableEntry.KIND, ViewEntry.KIND, ReferenceTableEntry.KIND)
+                    .anyMatch(kind -> current.getEntryVersion(kind, name) != snapshot.getEntryVersion(kind, name))) {
+                throw new AustralisException(
+                        AustralisException.Code.UNAVAILABLE,
+                        "the definition of " + name + " has changed during the SELECT; send it again");
+            }
+        }
+    }
+
     @Override
     public Batch readReferenceTable(String name) {
         return referenceTables.computeIfAbsent(name, _ -> {
@@ -128,7 +158,7 @@ final class ClusterInput implements SelectInput {
             return new Extent(
                     retainedFrom,
                     slowest.getFrontier(),
-                    Math.min(rowsEnd, slowest.getFrontier()),
+                    rowsEnd,
                     "the boundary of stream '" + slowest.definition().name() + "'");
         }
         // As a continuous query does, a SELECT does not wait for a paused stream.
@@ -179,7 +209,7 @@ final class ClusterInput implements SelectInput {
         return streamsByFilter.computeIfAbsent(
                 new StreamFilter(request.table().name(), request.streamPredicate()), filter -> {
                     StreamMatcher matcher = StreamMatcher.compile(request.table(), filter.predicate());
-                    List<TableEntry.Stream> streams = getCurrentTable(filter.table()).streams().stream()
+                    List<TableEntry.Stream> streams = snapshot.get(TableEntry.KIND, filter.table()).streams().stream()
                             .filter(stream -> matcher.matches(stream.name(), stream.site()))
                             .toList();
                     Map<String, CompletableFuture<StreamMethods.Progress>> answers = streams.stream()
@@ -213,21 +243,6 @@ final class ClusterInput implements SelectInput {
         var _ = probeRegion(id.region());
         PartitionEntry partition = snapshot.get(PartitionEntry.KIND, id.toString());
         return partitionStatuses.computeIfAbsent(id, _ -> process.submit(() -> storedData.fetchProgress(partition)));
-    }
-
-    /** A stale copy of the catalog could lack streams. */
-    private TableEntry getCurrentTable(String name) {
-        TableEntry table = snapshot.get(TableEntry.KIND, name);
-        if (!catalogRead.isConfirmed()
-                && !table.equals(cursor.await(Futures.prefixError(
-                                process.submit(storedData::readConfirmedCatalog),
-                                "cannot list the streams of table " + name))
-                        .find(TableEntry.KIND, name))) {
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE,
-                    "table " + name + " has changed during the SELECT; send it again");
-        }
-        return table;
     }
 
     private SelectInput.Reader openTable(Request request) {
@@ -304,7 +319,11 @@ final class ClusterInput implements SelectInput {
                     replicas.stream().mapToLong(FragmentStatus::stableFrontier).reduce(start, Math::max);
             if (stableEnd < version.span().to()) {
                 frontier = stableEnd;
-                cause = version.dropped()
+                boolean isLatest = index == versions.size() - 1;
+                if (!isLatest && stableEnd < span.to()) {
+                    requireNoGap(query, version, stableEnd);
+                }
+                cause = isLatest && version.dropped()
                         ? "the query is dropped"
                         : replicas.stream().allMatch(FragmentStatus::hasStopped)
                                 ? "the query has failed"
@@ -316,6 +335,16 @@ final class ClusterInput implements SelectInput {
                 ? frontier
                 : process.getEnvironment().clock().wallNanos();
         return new Extent(retainedFrom, frontier, rowsEnd, cause);
+    }
+
+    /** A replaced version that has stopped at {@code stableEnd} for good does not end the record, since later versions have rows. */
+    private void requireNoGap(QueryEntry query, QueryEntry version, long stableEnd) {
+        if (version.dropped() && version.listUnfinishedContinuations(snapshot).isEmpty()) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND,
+                    "the record of " + query.name() + " has the gap "
+                            + new Span(stableEnd, version.span().to()) + "; select a result_time before or after it");
+        }
     }
 
     private SelectInput.Reader openRecord(QueryEntry query, Request request) {

@@ -144,14 +144,15 @@ public final class SelectService implements AutoCloseable {
                                     + " s for others on this node; use another node");
                 }
             };
-            Execution execution = new Execution(
-                    new ClusterInput(process, storedData, read, catalog, cursor, admission), quotaBytes, heldBytes -> {
-                        // Constants can be multiplied too.
-                        if (heldBytes > quotaBytes / MAX_CURSOR_COUNT) {
-                            admission.run();
-                        }
-                        reservation.resize(heldBytes);
-                    });
+            ClusterInput input = new ClusterInput(process, storedData, read, catalog, cursor, admission);
+            input.requireCurrentDefinitions(query.listDependencies());
+            Execution execution = new Execution(input, quotaBytes, heldBytes -> {
+                // Constants can be multiplied too.
+                if (heldBytes > quotaBytes / MAX_CURSOR_COUNT) {
+                    admission.run();
+                }
+                reservation.resize(heldBytes);
+            });
             cursor.addCancellationListener(execution::cancel);
             query.execute(execution, cursor::emitRows);
             return execution.describeCompleteness();

@@ -8,8 +8,10 @@ import org.australis.sql.syntax.Position;
 
 /** A logical plan with the names and types of its columns. */
 public record BoundQuery(Relation relation, Schema schema) {
-    BoundQuery removeDuplicates(Position position) {
+    BoundQuery removeDuplicates(boolean emitsOpenGroups, Position position) {
         return new BoundQuery(
-                new Relation.Aggregate(relation, Expressions.referenceColumns(schema), List.of(), position), schema);
+                new Relation.Aggregate(
+                        relation, Expressions.referenceColumns(schema), List.of(), emitsOpenGroups, position),
+                schema);
     }
 }

@@ -94,7 +94,7 @@ final class ConstantBinder implements SyntaxTree.ExpressionExtension {
 
     private Expression bindMembership(SqlCall call, Expression value) {
         Position position = queries.tree().getPosition(call);
-        BoundQuery query = queries.bindColumnQuery(call.operand(1)).removeDuplicates(position);
+        BoundQuery query = queries.bindColumnQuery(call.operand(1)).removeDuplicates(true, position);
         Batch rows = evaluateRows(query, MAX_IN_VALUE_COUNT + 1);
         if (rows.rowCount() > MAX_IN_VALUE_COUNT) {
             throw position.createError(

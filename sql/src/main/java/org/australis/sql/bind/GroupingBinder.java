@@ -15,6 +15,7 @@ import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
+import org.australis.sql.logical.WindowColumns;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
 
@@ -95,9 +96,17 @@ final class GroupingBinder {
         }
         Position position = tree.getPosition(select.getGroup() == null ? select : select.getGroup());
         List<Relation> branches = new ArrayList<>();
+        // No continuous query has a set without a time, and the other sets must cover the same rows as that one.
+        boolean coversAllRows = allowsGlobalAggregate
+                && groupingSets.size() > 1
+                && groupingSets.stream()
+                        .anyMatch(set -> set.stream()
+                                .noneMatch(key -> keys.get(key).type().kind() == DataType.Kind.TIMESTAMP));
         for (List<Integer> set : groupingSets) {
+            List<Expression> setKeys = Lists.map(set, keys::get);
+            boolean emitsOpenGroups = coversAllRows && !WindowColumns.usesWindowColumn(input, setKeys);
             Relation aggregate =
-                    new Relation.Aggregate(input, Lists.map(set, keys::get), List.copyOf(aggregations), position);
+                    new Relation.Aggregate(input, setKeys, List.copyOf(aggregations), emitsOpenGroups, position);
             List<Expression> columns = listOutputColumns(set);
             List<Expression> filter =
                     Lists.map(conjuncts, conjunct -> Expressions.substituteColumns(conjunct, columns));

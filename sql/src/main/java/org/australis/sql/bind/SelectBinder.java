@@ -92,7 +92,9 @@ final class SelectBinder {
             if (columns.size() > projections.size()) {
                 throw position.createError("with DISTINCT, each term of ORDER BY must be a select item");
             }
-            result = new BoundQuery(result, schema).removeDuplicates(position).relation();
+            result = new BoundQuery(result, schema)
+                    .removeDuplicates(false, position)
+                    .relation();
         }
         if (sort != null) {
             result = new Relation.Calc(

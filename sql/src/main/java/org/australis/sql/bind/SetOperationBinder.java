@@ -37,7 +37,7 @@ final class SetOperationBinder {
         boolean keepsDuplicates = ((SqlSetOperator) call.getOperator()).isAll();
         if (call.getKind() == SqlKind.UNION) {
             BoundQuery union = uniteInputs(inputs, position);
-            return keepsDuplicates ? union : union.removeDuplicates(position);
+            return keepsDuplicates ? union : union.removeDuplicates(true, position);
         }
         if (keepsDuplicates) {
             throw position.createError(call.getOperator().getName()
@@ -82,7 +82,7 @@ final class SetOperationBinder {
                         new Expression.ColumnReference(keyCount + 1, type)));
         return new BoundQuery(
                 new Relation.Calc(
-                        new Relation.Aggregate(union.relation(), keys, extremes, position),
+                        new Relation.Aggregate(union.relation(), keys, extremes, true, position),
                         new Selection(conjuncts, keys)),
                 schema);
     }

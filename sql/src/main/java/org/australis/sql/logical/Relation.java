@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Relation {
     int getColumnCount();
 
+    /** An operator whose output has the columns of its input, and then its own. */
+    sealed interface Extension extends Relation {
+        Relation input();
+    }
+
     /** A stream table or a reference table. */
     record Table(TableDefinition definition) implements Relation {
         @Override
@@ -63,7 +68,7 @@ public sealed interface Relation {
     }
 
     /** ORDER BY, OFFSET and LIMIT. {@code limit} is {@code Long.MAX_VALUE} if there is none. Only a one-shot SELECT has it. */
-    record Sort(Relation input, List<Ordering> order, long offset, long limit) implements Relation {
+    record Sort(Relation input, List<Ordering> order, long offset, long limit) implements Extension {
         @Override
         public int getColumnCount() {
             return input.getColumnCount();
@@ -80,7 +85,7 @@ public sealed interface Relation {
 
     /** TUMBLE, HOP or CUMULATE, whose step is {@code slide}. It appends window_start and window_end. */
     record Window(Relation input, Expression time, long slide, long size, boolean cumulative, Position position)
-            implements Relation {
+            implements Extension {
         @Override
         public int getColumnCount() {
             return input.getColumnCount() + PlanNode.WINDOW_FIELDS.size();
@@ -89,7 +94,7 @@ public sealed interface Relation {
 
     /** SESSION. It appends window_start and window_end. */
     record Session(Relation input, Expression time, List<Expression> keys, long gap, Position position)
-            implements Relation {
+            implements Extension {
         @Override
         public int getColumnCount() {
             return input.getColumnCount() + PlanNode.WINDOW_FIELDS.size();
@@ -106,7 +111,7 @@ public sealed interface Relation {
             Expression.Literal tolerance,
             long maxDuration,
             Position position)
-            implements Relation {
+            implements Extension {
         @Override
         public int getColumnCount() {
             return input.getColumnCount() + 1 + PlanNode.WINDOW_FIELDS.size();
@@ -121,15 +126,24 @@ public sealed interface Relation {
             List<Ordering> order,
             long holdOff,
             Position position)
-            implements Relation {
+            implements Extension {
         @Override
         public int getColumnCount() {
             return input.getColumnCount();
         }
     }
 
-    /** GROUP BY or DISTINCT. The output is the keys, then the aggregates. */
-    record Aggregate(Relation input, List<Expression> keys, List<Aggregation> aggregations, Position position)
+    /**
+     * GROUP BY or DISTINCT. The output is the keys, then the aggregates.
+     *
+     * @param emitsOpenGroups whether a group that input beyond the frontier could still change has a row. Only a one-shot SELECT has such groups.
+     */
+    record Aggregate(
+            Relation input,
+            List<Expression> keys,
+            List<Aggregation> aggregations,
+            boolean emitsOpenGroups,
+            Position position)
             implements Relation {
         @Override
         public int getColumnCount() {
@@ -138,7 +152,7 @@ public sealed interface Relation {
     }
 
     /** Appends aggregates over one frame. */
-    record Over(Relation input, Frame frame, List<Aggregation> aggregations, Position position) implements Relation {
+    record Over(Relation input, Frame frame, List<Aggregation> aggregations, Position position) implements Extension {
         @Override
         public int getColumnCount() {
             return input.getColumnCount() + aggregations.size();
@@ -152,7 +166,7 @@ public sealed interface Relation {
             List<Ordering> order,
             List<WindowFunction> functions,
             Position position)
-            implements Relation {
+            implements Extension {
         @Override
         public int getColumnCount() {
             return input.getColumnCount() + functions.size();

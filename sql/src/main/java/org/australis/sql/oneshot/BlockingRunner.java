@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.sql.logical.Aggregation;
@@ -18,12 +19,14 @@ import org.australis.sql.physical.OperatorPlanner;
 /** Runs a grouping, a window function or a table function over all rows of its input. */
 final class BlockingRunner {
     private final RelationRunner runner;
+    private final CompletenessAnalysis completeness;
     private final Selection request;
     private final Consumer<Batch> output;
     private boolean hasInput;
 
     BlockingRunner(RelationRunner runner, Selection request, Consumer<Batch> output) {
         this.runner = runner;
+        completeness = new CompletenessAnalysis(runner);
         this.request = request;
         this.output = output;
     }
@@ -35,8 +38,7 @@ final class BlockingRunner {
                 List<Expression> operands = new ArrayList<>(Lists.map(over.order(), Relation.Ordering::value));
                 over.functions().forEach(function -> operands.addAll(function.listOperands()));
                 runPartitioned(
-                        over.input(),
-                        over.keys(),
+                        over,
                         operands,
                         DerivedTable.CONSTANT_TIME,
                         (input, time) -> new Relation.OrderedOver(
@@ -45,8 +47,7 @@ final class BlockingRunner {
             case Relation.Over over -> {
                 Relation.Frame frame = over.frame();
                 runPartitioned(
-                        over.input(),
-                        frame.keys(),
+                        over,
                         Aggregation.listArguments(over.aggregations()),
                         Objects.requireNonNullElse(frame.time(), DerivedTable.CONSTANT_TIME),
                         (input, time) -> new Relation.Over(
@@ -59,24 +60,21 @@ final class BlockingRunner {
             }
             case Relation.Window window ->
                 runPartitioned(
-                        window.input(),
-                        List.of(),
+                        window,
                         List.of(),
                         window.time(),
                         (input, time) -> new Relation.Window(
                                 input, time, window.slide(), window.size(), window.cumulative(), window.position()));
             case Relation.Session session ->
                 runPartitioned(
-                        session.input(),
-                        session.keys(),
+                        session,
                         List.of(),
                         session.time(),
                         (input, time) ->
                                 new Relation.Session(input, time, session.keys(), session.gap(), session.position()));
             case Relation.Cluster cluster ->
                 runPartitioned(
-                        cluster.input(),
-                        cluster.keys(),
+                        cluster,
                         List.of(cluster.value()),
                         cluster.time(),
                         (input, time) -> new Relation.Cluster(
@@ -90,8 +88,7 @@ final class BlockingRunner {
                                 cluster.position()));
             case Relation.Throttle throttle ->
                 runPartitioned(
-                        throttle.input(),
-                        throttle.keys(),
+                        throttle,
                         Lists.map(throttle.order(), Relation.Ordering::value),
                         throttle.time(),
                         (input, time) -> new Relation.Throttle(
@@ -107,27 +104,55 @@ final class BlockingRunner {
         }
     }
 
+    /** Returns the keys of the partitions that {@code operator} treats independently. */
+    static List<Expression> listPartitionKeys(Relation.Extension operator) {
+        return switch (operator) {
+            case Relation.OrderedOver over -> over.keys();
+            case Relation.Over over -> over.frame().keys();
+            case Relation.Session session -> session.keys();
+            case Relation.Cluster cluster -> cluster.keys();
+            case Relation.Throttle throttle -> throttle.keys();
+            case Relation.Window _, Relation.Sort _ -> List.of();
+        };
+    }
+
+    /** Returns those conjuncts over the output of a grouping that keep or drop whole groups, restated for its input. */
+    static List<Expression> listGroupConjuncts(List<Expression> conjuncts, List<Expression> keys) {
+        return keys.isEmpty()
+                ? List.of()
+                : Lists.map(
+                        OperatorPlanner.listKeyConjuncts(
+                                conjuncts, Expressions.referenceColumns(DerivedTable.createSchema(keys))),
+                        conjunct -> Expressions.substituteColumns(conjunct, keys));
+    }
+
     private void runAggregate(Relation.Aggregate aggregate) {
         List<Expression> keys = aggregate.keys();
-        List<Expression> keyConjuncts = keys.isEmpty()
-                ? List.of()
-                : OperatorPlanner.listKeyConjuncts(
-                        request.conjuncts(), Expressions.referenceColumns(DerivedTable.createSchema(keys)));
         DerivedTable table = DerivedTable.describeStream(
                 aggregate.input().getColumnCount(),
                 Lists.concatenate(keys, Aggregation.listArguments(aggregate.aggregations())),
                 DerivedTable.CONSTANT_TIME);
+        Selection inputRequest = new Selection(listGroupConjuncts(request.conjuncts(), keys), table.values());
+        if (aggregate.emitsOpenGroups()
+                && runner.tryRunBehindPart(
+                        new Relation.Aggregate(
+                                table.relation(), keys, aggregate.aggregations(), false, aggregate.position()),
+                        request,
+                        new Relation.Calc(aggregate.input(), inputRequest),
+                        output)) {
+            return;
+        }
         runOperator(
                 new Relation.Aggregate(
                         table.relation(),
                         appendKey(keys, table.getTimeColumn()),
                         aggregate.aggregations(),
+                        false,
                         aggregate.position()),
                 keys.size(),
-                aggregate.input(),
-                new Selection(
-                        Lists.map(keyConjuncts, conjunct -> Expressions.substituteColumns(conjunct, keys)),
-                        table.values()));
+                completeness.omitIncompleteWindows(
+                        aggregate.input(), inputRequest, aggregate.emitsOpenGroups() ? List.of() : keys),
+                Timestamps.END);
         if (keys.isEmpty() && !hasInput) {
             List<Expression> emptyResults = Lists.map(
                     aggregate.aggregations(),
@@ -139,34 +164,43 @@ final class BlockingRunner {
         }
     }
 
-    /** Runs an operator that passes on its input's columns. {@code operatorFactory} gets the derived input and its time column. */
+    /** {@code operatorFactory} gets the derived input and its time column, and returns the equivalent of {@code operator}. */
     private void runPartitioned(
-            Relation input,
-            List<Expression> keys,
+            Relation.Extension operator,
             List<Expression> operands,
             Expression time,
             BiFunction<Relation, Expression, Relation> operatorFactory) {
+        Relation input = operator.input();
+        List<Expression> keys = listPartitionKeys(operator);
         DerivedTable table = DerivedTable.describeStream(
                 input.getColumnCount(),
                 Lists.concatenate(Lists.concatenate(keys, operands), request.listExpressions()),
                 time);
+        List<Expression> conjuncts = OperatorPlanner.listKeyConjuncts(request.conjuncts(), keys);
         runOperator(
                 operatorFactory.apply(table.relation(), table.getTimeColumn()),
                 input.getColumnCount(),
-                input,
-                new Selection(OperatorPlanner.listKeyConjuncts(request.conjuncts(), keys), table.values()));
+                completeness.omitIncompleteWindows(
+                        input,
+                        new Selection(conjuncts, table.values()),
+                        time.equals(DerivedTable.CONSTANT_TIME) ? keys : List.of()),
+                // The windows of a row depend on no other row.
+                operator instanceof Relation.Window
+                        ? Timestamps.END
+                        : completeness.findCompleteSpan(input, conjuncts, time).to());
     }
 
-    /** {@code timeIndex} is the output column of {@code operator} that the original operator lacks. */
-    private void runOperator(Relation operator, int timeIndex, Relation input, Selection inputRequest) {
+    /** {@code timeIndex} is the output column of {@code operator} that the original operator lacks. {@code input} is complete up to {@code frontier}. */
+    private void runOperator(Relation operator, int timeIndex, Relation.Calc input, long frontier) {
         runner.runBlocking(
                 operator,
                 request.mapExpressions(
                         value -> Expressions.mapColumnIndexes(value, index -> index < timeIndex ? index : index + 1)),
-                _ -> consumer -> runner.run(input, inputRequest, rows -> {
+                _ -> consumer -> runner.run(input.input(), input.selection(), rows -> {
                     hasInput = true;
                     consumer.accept(DerivedTable.applyTimeColumn(rows, runner.getPosition()));
                 }),
+                frontier,
                 output);
     }
 

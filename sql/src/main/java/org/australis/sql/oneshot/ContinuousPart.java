@@ -30,18 +30,29 @@ import org.australis.sql.time.RowTimes;
  * earliest start: a window that the frontier of the input divides is omitted.
  */
 final class ContinuousPart {
+    /** How far the frontier can be behind the latest committed row while all streams are live. */
+    private static final long MAX_STREAM_SKEW = 60 * Timestamps.SECOND;
+
     private final Execution execution;
+    private final boolean checksNamedSpans;
     private final QueryPlan plan;
     private final RowTimes outputTimes;
     private final List<SelectInput.Request> requests = new ArrayList<>();
+    /** For each of {@link #requests}, the first time that the conditions name, or {@code BEGINNING}. */
+    private final List<Long> namedStarts = new ArrayList<>();
 
-    ContinuousPart(Execution execution, OperatorTree tree) {
+    /** {@code checksNamedSpans} is whether {@link #run} calls {@link #requireNamedSpans}. */
+    ContinuousPart(Execution execution, OperatorTree tree, boolean checksNamedSpans) {
+        this.checksNamedSpans = checksNamedSpans;
         this.execution = execution;
         plan = StagePlanner.planStages(tree, tree.root().schema(), PlannerOptions.DEFAULT);
         outputTimes = tree.times().getTimes(tree.root());
+        Map<Integer, Span> namedSpans = InputSpans.deriveNamedSpans(tree.root(), tree.times());
         InputSpans.deriveSpans(tree.root(), tree.times()).forEach((port, span) -> {
             if (span.from() < span.to()) {
                 requests.add(createRequest(tree.tables().get(port), span));
+                Span named = Objects.requireNonNull(namedSpans.get(port));
+                namedStarts.add(named.from() < named.to() ? named.from() : span.from());
             }
         });
     }
@@ -53,8 +64,10 @@ final class ContinuousPart {
     /** Returns a time shortly after the last input row that is read. */
     long findRowsEnd() {
         return requests.stream()
-                .mapToLong(request ->
-                        Math.min(request.span().to(), getExtent(request).rowsEnd()))
+                .mapToLong(request -> {
+                    SelectInput.Extent extent = getExtent(request);
+                    return Math.min(request.span().to(), Math.min(extent.frontier(), extent.rowsEnd()));
+                })
                 .reduce(Timestamps.BEGINNING, Math::max);
     }
 
@@ -64,10 +77,42 @@ final class ContinuousPart {
                 .allMatch(request -> request.span().from() > getExtent(request).retainedFrom());
     }
 
+    /** Returns the result times for which {@link #run} has all rows. */
+    Span findOutputSpan() {
+        Span covered = findCoveredSpan();
+        return new Span(Timestamps.add(covered.from(), plan.startLookback()), covered.to());
+    }
+
+    /** Refuses a query whose conditions name a trimmed time, or a span whose committed rows a lagging stream would hide. */
+    void requireNamedSpans() {
+        Span covered = findCoveredSpan();
+        for (int index = 0; index < requests.size(); index++) {
+            SelectInput.Request request = requests.get(index);
+            long from = namedStarts.get(index);
+            long to = request.span().to();
+            for (SelectInput.Request other : requests) {
+                // A table that is read from its first retained time delays the start of the whole query.
+                if (other.equals(request) || other.span().from() == Timestamps.BEGINNING) {
+                    if (from != Timestamps.BEGINNING) {
+                        requireRetained(other, "from", from, from);
+                    }
+                    requireRetained(other, "before", to, to - 1);
+                }
+            }
+            long rowsEnd = getExtent(request).rowsEnd();
+            boolean hidesNamedRows = (from != Timestamps.BEGINNING || to != Timestamps.END)
+                    && Math.max(from, covered.to()) < Math.min(to, rowsEnd)
+                    && Timestamps.add(covered.to(), MAX_STREAM_SKEW) < rowsEnd;
+            if (hidesNamedRows || (covered.to() < covered.from() && covered.to() < rowsEnd)) {
+                throw createLagError(request, covered.to());
+            }
+        }
+    }
+
     /** Passes non-empty batches to {@code output}. They follow each other in result time, and the rows of one are in any order. */
     void run(Consumer<Batch> output) {
         Span covered = resolveCoveredSpan();
-        long queryStart = Timestamps.add(covered.from(), plan.startLookback());
+        long queryStart = findOutputSpan().from();
         Map<String, Batch> referenceTables = new HashMap<>();
         plan.referenceTables()
                 .forEach(name -> referenceTables.put(name, execution.getInput().readReferenceTable(name)));
@@ -105,33 +150,64 @@ final class ContinuousPart {
         }
     }
 
-    /** Returns the span in which all needed input is readable, and refuses a query that names a time before it. */
-    private Span resolveCoveredSpan() {
+    /** Returns the span in which all needed input is readable. */
+    private Span findCoveredSpan() {
         long from = Timestamps.BEGINNING;
         long to = Timestamps.END;
         for (SelectInput.Request request : requests) {
             SelectInput.Extent extent = getExtent(request);
             to = request.span().to() <= extent.frontier() ? to : Math.min(to, extent.frontier());
-            boolean hasOpenStart = request.span().from() == Timestamps.BEGINNING;
-            from = hasOpenStart ? Math.max(from, extent.retainedFrom()) : from;
-            for (SelectInput.Request dependent : hasOpenStart ? requests : List.of(request)) {
-                long requiredFrom = dependent.span().from();
-                if (requiredFrom != Timestamps.BEGINNING && requiredFrom < extent.retainedFrom()) {
-                    throw new AustralisException(
-                            AustralisException.Code.NOT_FOUND,
-                            "the SELECT needs rows from " + Timestamps.format(requiredFrom) + ", but "
-                                    + Execution.describeTable(request.table().name()) + " is trimmed before "
-                                    + Timestamps.format(extent.retainedFrom()));
-                }
-            }
+            from = request.span().from() == Timestamps.BEGINNING ? Math.max(from, extent.retainedFrom()) : from;
         }
-        Span covered = new Span(from, to);
+        return new Span(from, to);
+    }
+
+    /** Returns {@link #findCoveredSpan}, after it has checked and recorded it. */
+    private Span resolveCoveredSpan() {
+        if (checksNamedSpans) {
+            requireNamedSpans();
+        }
+        Span covered = findCoveredSpan();
         for (SelectInput.Request request : requests) {
             SelectInput.Extent extent = getExtent(request);
+            if (request.span().from() != Timestamps.BEGINNING) {
+                requireRetained(
+                        request, "from", request.span().from(), request.span().from());
+            }
             execution.recordCoverage(
-                    request.table().name(), covered, extent.frontier() == to ? extent.frontierCause() : "");
+                    request.table().name(), covered, extent.frontier() == covered.to() ? extent.frontierCause() : "");
         }
         return covered;
+    }
+
+    /** Refuses the query if {@code time} is before the retained rows of {@code request}. The message names {@code bound}. */
+    private void requireRetained(SelectInput.Request request, String preposition, long bound, long time) {
+        long retainedFrom = getExtent(request).retainedFrom();
+        if (time < retainedFrom) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND,
+                    "the SELECT needs rows " + preposition + " " + Timestamps.format(bound) + ", but "
+                            + Execution.describeTable(request.table().name()) + " is trimmed before "
+                            + Timestamps.format(retainedFrom));
+        }
+    }
+
+    private AustralisException createLagError(SelectInput.Request request, long frontier) {
+        SelectInput.Request slowest = requests.stream()
+                .filter(other -> getExtent(other).frontier() == frontier)
+                .findFirst()
+                .orElseThrow();
+        String cause = getExtent(slowest).frontierCause();
+        return new AustralisException(
+                AustralisException.Code.UNAVAILABLE,
+                "the SELECT needs later rows of "
+                        + Execution.describeTable(request.table().name()) + ", but "
+                        + Execution.describeTable(slowest.table().name())
+                        + (frontier == Timestamps.BEGINNING
+                                ? " is not complete up to any time"
+                                : " is complete only up to " + Timestamps.format(frontier))
+                        + (cause.isEmpty() ? "" : " (" + cause + ")")
+                        + "; pause a stream that lags, or select other streams or earlier times");
     }
 
     private SelectInput.Extent getExtent(SelectInput.Request request) {

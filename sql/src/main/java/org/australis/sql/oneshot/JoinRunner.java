@@ -100,16 +100,14 @@ final class JoinRunner {
             }
             Batch leftRows = collector.takeRows();
             List<Expression> rightBounds = readsLeftFirst ? deriveBounds(left, leftRows, true) : List.of();
-            runner.run(
-                    join.right(),
-                    new Selection(Lists.concatenate(conjuncts.right(), rightBounds), right.values()),
-                    collector);
+            List<Expression> rightConjuncts = Lists.concatenate(conjuncts.right(), rightBounds);
+            runner.run(join.right(), new Selection(rightConjuncts, right.values()), collector);
             Batch rightRows = collector.takeRows();
             List<Expression> leftBounds =
                     dropsUnmatchedRows && !readsLeftFirst ? deriveBounds(right, rightRows, false) : List.of();
             runner.runRowWise(
                     replaceInputs(left, right.relation(), condition),
-                    createOutputRequest(),
+                    createOutputRequest(deriveFinalityConjuncts(rightConjuncts, columnCount + rightKeys.size())),
                     Map.of(DerivedTable.REFERENCE_NAME, rightRows),
                     readsLeftFirst
                             ? input -> BatchChunks.emitChunks(leftRows, input)
@@ -119,6 +117,26 @@ final class JoinRunner {
                                     input),
                     output);
         }
+    }
+
+    /**
+     * Returns conjuncts that remove the output rows that missing rows of the right input could change: unmatched ones, and those of a
+     * limit. {@code markerIndex} is the right column that is NULL only in an unmatched row.
+     */
+    private List<Expression> deriveFinalityConjuncts(List<Expression> rightConjuncts, int markerIndex) {
+        if (join.limit() == null && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)) {
+            return List.of();
+        }
+        List<Expression> matchConjuncts = new CompletenessAnalysis(runner)
+                .deriveMatchConjuncts(join.right(), rightConjuncts, conjuncts.condition(), leftCount);
+        if (join.limit() != null || join.type() == JoinType.ANTI) {
+            return matchConjuncts;
+        }
+        Expression isMatched = Expressions.createPredicate(
+                ScalarFunction.IS_NOT_NULL,
+                new Expression.ColumnReference(markerIndex, DataType.BOOLEAN.withNullable(true)));
+        return Lists.map(
+                matchConjuncts, conjunct -> Expressions.createPredicate(ScalarFunction.OR, isMatched, conjunct));
     }
 
     private void runTemporalJoin(Relation.Snapshot snapshot, Consumer<Batch> output) {
@@ -140,8 +158,9 @@ final class JoinRunner {
                 rows -> input.accept(new Batch(rows.rowCount(), rows.getLongs(versions.timeColumn()), rows.columns())));
         runner.runBlocking(
                 replaceInputs(left, right, condition),
-                createOutputRequest(),
+                createOutputRequest(List.of()),
                 table -> table.equals(versions) ? versionRows : leftRows,
+                new CompletenessAnalysis(runner).findVersionsEnd(versions),
                 output);
     }
 
@@ -205,8 +224,9 @@ final class JoinRunner {
                 join.position());
     }
 
-    private Selection createOutputRequest() {
-        return new Selection(conjuncts.above(), request.projections()).mapExpressions(this::skipTimeColumn);
+    private Selection createOutputRequest(List<Expression> furtherConjuncts) {
+        return new Selection(Lists.concatenate(conjuncts.above(), furtherConjuncts), request.projections())
+                .mapExpressions(this::skipTimeColumn);
     }
 
     /** Restates an expression for a left input that has its time column appended. */
@@ -214,7 +234,7 @@ final class JoinRunner {
         return Expressions.mapColumnIndexes(value, index -> index < leftCount ? index : index + 1);
     }
 
-    private static Relation skipCalcs(Relation relation) {
+    static Relation skipCalcs(Relation relation) {
         return relation instanceof Relation.Calc calc ? skipCalcs(calc.input()) : relation;
     }
 

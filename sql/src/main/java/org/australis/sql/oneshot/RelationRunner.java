@@ -1,5 +1,6 @@
 package org.australis.sql.oneshot;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -37,6 +40,7 @@ final class RelationRunner {
     private final Execution execution;
     private final SqlCatalog catalog;
     private final Position position;
+    private final boolean checksNamedSpans;
     private final Map<String, RowTimes> timesByRecord = new HashMap<>();
 
     /** Passes rows to its argument. */
@@ -45,9 +49,19 @@ final class RelationRunner {
     }
 
     RelationRunner(Execution execution, SqlCatalog catalog, Position position) {
+        this(execution, catalog, position, true);
+    }
+
+    private RelationRunner(Execution execution, SqlCatalog catalog, Position position, boolean checksNamedSpans) {
+        this.checksNamedSpans = checksNamedSpans;
         this.execution = execution;
         this.catalog = catalog;
         this.position = position;
+    }
+
+    /** Returns a runner for relations whose time bounds only divide a span that has been checked. */
+    RelationRunner skipSpanChecks() {
+        return new RelationRunner(execution, catalog, position, false);
     }
 
     Execution getExecution() {
@@ -71,36 +85,70 @@ final class RelationRunner {
     /** Returns null if the planner refuses the relation as a continuous query. */
     @Nullable
     ContinuousPart tryPlanContinuous(Relation relation, Selection request) {
-        try {
-            return new ContinuousPart(execution, planOperators(relation, request));
-        } catch (AustralisException refusal) {
-            if (refusal.code() != AustralisException.Code.INVALID) {
-                throw refusal;
-            }
-            return null;
-        }
+        return tryPlan(() ->
+                new ContinuousPart(execution, planOperators(relation, request, this::getTableTimes), checksNamedSpans));
     }
 
-    /** Runs operators over derived tables, and emits their rows after all input. {@code sources} has the rows of each table. */
+    /** Returns what is known about the timestamps of a relation over derived tables. */
+    RowTimes deriveTimes(Relation relation, Selection request) {
+        OperatorTree tree = planOperators(relation, request, RowTimes::forTable);
+        return tree.times().getTimes(tree.root());
+    }
+
+    /**
+     * Runs operators over derived tables, and emits their rows after all input. {@code sources} has the rows of each table. The input is
+     * complete up to {@code frontier}, so rows that need later input are omitted.
+     */
     void runBlocking(
             Relation relation,
             Selection request,
             Function<TableDefinition, RowSource> sources,
+            long frontier,
             Consumer<Batch> output) {
-        OperatorTree tree = planOperators(relation, request);
+        OperatorTree tree = planOperators(relation, request, this::getTableTimes);
         Pipeline pipeline = compileOperators(tree, Map.of());
         try (Execution.Account account = execution.openAccount(pipeline::cancel)) {
             for (int port : Lists.createRange(0, tree.tables().size())) {
                 sources.apply(tree.tables().get(port)).emitRows(rows -> {
-                    pipeline.accept(port, rows);
+                    pipeline.accept(port, rows.slice(Timestamps.BEGINNING, frontier));
                     account.setBytes(pipeline.estimateStateBytes());
                 });
             }
-            Batch result = pipeline.advance(Timestamps.END);
+            Batch result = frontier == Timestamps.BEGINNING ? Batch.EMPTY : pipeline.advance(frontier);
             execution.addErrors(pipeline.getErrorCount());
             account.setBytes(result.estimateBytes());
             BatchChunks.emitChunks(result, output);
         }
+    }
+
+    /**
+     * Runs operators over a derived table that has the rows of {@code input}, as a continuous query whose input ends with them. It thus holds
+     * only the open groups. Returns false, before it reads any row, if {@code input} or the operators are no continuous query.
+     */
+    boolean tryRunBehindPart(Relation relation, Selection request, Relation.Calc input, Consumer<Batch> output) {
+        ContinuousPart part = tryPlanContinuous(input.input(), input.selection());
+        OperatorTree tree =
+                part == null ? null : tryPlan(() -> planOperators(relation, request, _ -> part.getOutputTimes()));
+        if (part == null || tree == null) {
+            return false;
+        }
+        Pipeline pipeline = compileOperators(tree, Map.of());
+        try (Execution.Account account = execution.openAccount(pipeline::cancel)) {
+            LongConsumer emitter = boundary -> {
+                Batch result = pipeline.advance(boundary);
+                account.setBytes(pipeline.estimateStateBytes() + result.estimateBytes());
+                BatchChunks.emitChunks(result, output);
+            };
+            part.run(rows -> {
+                pipeline.accept(0, rows);
+                emitter.accept(
+                        Arrays.stream(rows.times(), 0, rows.rowCount()).max().orElseThrow() + 1);
+            });
+            emitter.accept(Timestamps.END);
+        } finally {
+            execution.addErrors(pipeline.getErrorCount());
+        }
+        return true;
     }
 
     /** Runs operators that treat each row of a derived stream independently, and emits their rows as the input arrives. */
@@ -110,7 +158,7 @@ final class RelationRunner {
             Map<String, Batch> referenceTables,
             RowSource source,
             Consumer<Batch> output) {
-        Pipeline pipeline = compileOperators(planOperators(relation, request), referenceTables);
+        Pipeline pipeline = compileOperators(planOperators(relation, request, this::getTableTimes), referenceTables);
         AtomicLong rowCount = new AtomicLong();
         try (Execution.Account account = execution.openAccount(pipeline::cancel)) {
             source.emitRows(rows -> {
@@ -210,12 +258,25 @@ final class RelationRunner {
                         .toArray(Column[]::new));
     }
 
-    private OperatorTree planOperators(Relation relation, Selection request) {
+    /** Returns null if {@code planner} refuses its relation. */
+    private static <T> @Nullable T tryPlan(Supplier<T> planner) {
+        try {
+            return planner.get();
+        } catch (AustralisException refusal) {
+            if (refusal.code() != AustralisException.Code.INVALID) {
+                throw refusal;
+            }
+            return null;
+        }
+    }
+
+    private OperatorTree planOperators(
+            Relation relation, Selection request, Function<TableDefinition, RowTimes> tableTimes) {
         return OperatorPlanner.planQuery(
                 new Relation.Calc(relation, request),
                 DerivedTable.createSchema(request.projections()),
                 position,
-                this::getTableTimes);
+                tableTimes);
     }
 
     private Pipeline compileOperators(OperatorTree tree, Map<String, Batch> referenceTables) {

@@ -25,7 +25,7 @@ public interface SelectInput {
      *
      * @param retainedFrom the time before which rows may have been trimmed
      * @param frontier the time before which all rows are final
-     * @param rowsEnd a time shortly after the last row before {@code frontier}. It guides a search, and affects no result.
+     * @param rowsEnd a time shortly after the last committed row. It is after {@code frontier} if one stream lags behind another.
      * @param frontierCause what holds the frontier back, or empty
      */
     record Extent(long retainedFrom, long frontier, long rowsEnd, String frontierCause) {}

@@ -101,13 +101,14 @@ final class SortRunner {
                 ? runner.tryPlanContinuous(sort.input(), allRows)
                 : null;
         if (part == null || !part.getOutputTimes().isBounded(0)) {
-            sortInMemory(List.of(), output);
+            sortInMemory(runner, List.of(), output);
         } else if (sort.order().getFirst().descending()) {
+            part.requireNamedSpans();
             searchBackward(part.findRowsEnd(), output);
         } else if (part.getOutputTimes().getOffsetRange(0) == 0) {
             part.run(rows -> output.accept(sortRows(rows)));
         } else {
-            sortInMemory(List.of(), output);
+            sortInMemory(runner, List.of(), output);
         }
     }
 
@@ -127,18 +128,18 @@ final class SortRunner {
             if (part == null || !part.hasRetainedStart()) {
                 break;
             }
-            sortInMemory(range, output);
+            sortInMemory(runner.skipSpanChecks(), range, output);
             remainingRows = List.of(Expressions.createPredicate(ScalarFunction.LESS, columns.getFirst(), bound));
         }
-        sortInMemory(remainingRows, output);
+        sortInMemory(runner.skipSpanChecks(), remainingRows, output);
     }
 
-    private void sortInMemory(List<Expression> conjuncts, Consumer<Batch> output) {
+    private void sortInMemory(RelationRunner inputRunner, List<Expression> conjuncts, Consumer<Batch> output) {
         Relation input = new Relation.Calc(sort.input(), new Selection(conjuncts, columns));
         List<Expression> references = Expressions.referenceColumns(DerivedTable.createSchema(columns));
         try (RowCollector rows = new RowCollector(runner.getExecution())) {
             if (endIndex > MAX_TOP_ROW_COUNT) {
-                runner.run(input, new Selection(List.of(), references), rows);
+                inputRunner.run(input, new Selection(List.of(), references), rows);
             } else {
                 Relation ranked = new Relation.OrderedOver(
                         input,
@@ -150,7 +151,7 @@ final class SortRunner {
                         ScalarFunction.LESS_OR_EQUAL,
                         new Expression.ColumnReference(columns.size(), DataType.BIGINT),
                         Literals.createNumber(BigDecimal.valueOf(endIndex)));
-                new BlockingRunner(runner, new Selection(List.of(isWithinLimit), references), rows).run(ranked);
+                new BlockingRunner(inputRunner, new Selection(List.of(isWithinLimit), references), rows).run(ranked);
             }
             BatchChunks.emitChunks(sortRows(rows.takeRows()), output);
         }

@@ -59,9 +59,12 @@ final class AggregatePlanner {
                 Lists.map(
                         aggregations,
                         item -> item.mapArgument(argument -> fusedOperands.get(operands.indexOf(argument)))),
+                aggregate.emitsOpenGroups(),
                 aggregate.position());
         List<Expression> conjuncts = fused.selection().conjuncts();
-        return fused.input() instanceof Relation.Window window && canSharePanes(fusedAggregate, window, conjuncts)
+        return fused.input() instanceof Relation.Window window
+                        && !aggregate.emitsOpenGroups()
+                        && canSharePanes(fusedAggregate, window, conjuncts)
                 ? planWindowAggregate(fusedAggregate, window, conjuncts, remainder)
                 : planGroupAggregate(fusedAggregate, conjuncts, remainder);
     }
@@ -151,6 +154,9 @@ final class AggregatePlanner {
         PlanNode input = planner.planRelation(aggregate.input(), columns.createSelection(conjuncts));
         List<Integer> keys = columns.getIndexes(aggregate.keys());
         TimeColumn time = planner.requireTimeKey(input, keys, "GROUP BY or DISTINCT", aggregate.position());
+        if (aggregate.emitsOpenGroups() && planner.getTimes(input).getOffsetRange(time.index()) > 0) {
+            throw aggregate.position().createError("a group that is open at the frontier has no result time");
+        }
         List<AggregateCall> calls = columns.createCalls(aggregate.aggregations(), input.schema());
         return OperatorPlanner.applySelection(new PlanNode.GroupAggregate(input, time, keys, calls), request);
     }

@@ -34,6 +34,11 @@ public record TimeConstraint(Expression conjunct, Expression left, Expression ri
         };
     }
 
+    /** Returns the same constraint for the join of the exchanged inputs. */
+    public TimeConstraint swapSides() {
+        return new TimeConstraint(conjunct, /* left= */ right, /* right= */ left, -upper, -lower);
+    }
+
     /** Matches {@code smaller - larger <= slack}, or {@code smaller - larger = 0}. */
     private static @Nullable TimeConstraint matchComparison(
             Expression conjunct, Expression smaller, Expression larger, long slack, boolean isEquality, int leftCount) {

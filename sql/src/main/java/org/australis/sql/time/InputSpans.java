@@ -22,18 +22,28 @@ public final class InputSpans {
     private static final Span NO_TIMES = new Span(Timestamps.END, Timestamps.BEGINNING);
 
     private final TimeAnalysis times;
+    private final boolean hasUnboundedLookbacks;
     private final IdentityHashMap<PlanNode, Span> outputSpans = new IdentityHashMap<>();
     private final Map<Integer, Span> spansByPort = new HashMap<>();
 
-    private InputSpans(TimeAnalysis times) {
+    private InputSpans(TimeAnalysis times, boolean hasUnboundedLookbacks) {
         this.times = times;
+        this.hasUnboundedLookbacks = hasUnboundedLookbacks;
     }
 
     /** Returns the span of each input port of {@code root}. Its {@code from} is not below its {@code to} if no row is needed. */
     public static Map<Integer, Span> deriveSpans(PlanNode root, TimeAnalysis times) {
-        InputSpans analysis = new InputSpans(times);
-        analysis.requireOutput(root, ALL_TIMES);
-        return analysis.spansByPort;
+        return new InputSpans(times, true).derivePortSpans(root);
+    }
+
+    /** Like {@link #deriveSpans}, but an unbounded lookback does not extend a span, so that it keeps the first time that the conditions name. */
+    public static Map<Integer, Span> deriveNamedSpans(PlanNode root, TimeAnalysis times) {
+        return new InputSpans(times, false).derivePortSpans(root);
+    }
+
+    private Map<Integer, Span> derivePortSpans(PlanNode root) {
+        requireOutput(root, ALL_TIMES);
+        return spansByPort;
     }
 
     /** Adds the input that determines the rows of {@code node} with a result time in {@code required}. */
@@ -46,7 +56,10 @@ public final class InputSpans {
             long lookback = node instanceof PlanNode.TemporalJoin && port == 0
                     ? times.computeMaxDelay(node)
                     : times.computeLookback(node);
-            requireOutput(node.inputs().get(port), new Span(Timestamps.subtract(span.from(), lookback), span.to()));
+            long from = lookback == Timestamps.END && !hasUnboundedLookbacks
+                    ? span.from()
+                    : Timestamps.subtract(span.from(), lookback);
+            requireOutput(node.inputs().get(port), new Span(from, span.to()));
         }
     }
 
@@ -139,10 +152,14 @@ public final class InputSpans {
         RowTimes inputTimes = times.getTimes(input).copy();
         RowTimes valueTimes =
                 inputTimes.selectVariables(List.of(inputTimes.addExpression(value)), inputTimes.listResultVariables());
-        return valueTimes.isBounded(0)
-                ? new Span(
-                        Timestamps.add(minimum, valueTimes.getMinOffset(0)),
-                        Timestamps.add(maximum, valueTimes.getMaxOffset(0) + 1))
+        if (valueTimes.isBounded(0)) {
+            return new Span(
+                    Timestamps.add(minimum, valueTimes.getMinOffset(0)),
+                    Timestamps.add(maximum, valueTimes.getMaxOffset(0) + 1));
+        }
+        // A session can end arbitrarily long after its rows, but not before them.
+        return valueTimes.isTracked(0) && RowTimes.isUsableDuration(valueTimes.getMinOffset(0))
+                ? new Span(Timestamps.add(minimum, valueTimes.getMinOffset(0)), Timestamps.END)
                 : ALL_TIMES;
     }
 
