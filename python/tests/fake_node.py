@@ -3,7 +3,7 @@
 import json
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any, Literal
 
@@ -23,8 +23,16 @@ class FakeNode(ThreadingHTTPServer):
     def __init__(self, state: NodeState) -> None:
         super().__init__(("127.0.0.1", 0), RequestHandler)
         self.state = state
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        # The client's port and the path of each request.
+        self.requests: list[tuple[int, str]] = []
         self.stopped = threading.Event()
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+    def server_close(self) -> None:
+        self.stopped.set()
+        self.shutdown()
+        super().server_close()
 
 
 class RequestHandler(BaseHTTPRequestHandler):
@@ -32,6 +40,7 @@ class RequestHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_GET(self) -> None:
+        self.server.requests.append((self.client_address[1], self.path))
         if self.server.state == "paused":
             self.server.stopped.wait()
             self.close_connection = True
@@ -73,11 +82,5 @@ class RequestHandler(BaseHTTPRequestHandler):
 @contextmanager
 def run_fake_nodes(*states: NodeState) -> Iterator[list[str]]:
     """Yield the URL of one node per state."""
-    nodes = [FakeNode(state) for state in states]
-    try:
-        yield [f"http://127.0.0.1:{node.server_port}" for node in nodes]
-    finally:
-        for node in nodes:
-            node.stopped.set()
-            node.shutdown()
-            node.server_close()
+    with ExitStack() as stack:
+        yield [stack.enter_context(FakeNode(state)).url for state in states]

@@ -1,6 +1,7 @@
 """A call that returns has committed exactly the rows and values that it was given."""
 
 import itertools
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -9,7 +10,8 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
-from astropy.table import QTable
+from astropy.table import QTable, Table
+from astropy.time import Time
 from astropy.utils.masked import Masked
 from test_client import SECOND, START, create_table, read_values
 
@@ -200,3 +202,76 @@ def test_offset_after_a_zone_name_is_refused(zone: str) -> None:
     assert convert_to_nanoseconds("1970-01-01 03:00 +03:00", 1) == 0
     with pytest.raises(AustralisError, match="ISO 8601"):
         convert_to_nanoseconds(f"2027-01-08 12:00 {zone}", 0)
+
+
+@pytest.mark.parametrize(
+    "text", ["2027-01-08 12:00:00 AWST", "2027-01-08 12:00 EST", "2027-01-08T12:00:00.0000000001", "2027-13-01"]
+)
+def test_boundary_text_that_pandas_would_change_is_refused(text: str) -> None:
+    with pytest.raises(AustralisError, match="not a timestamp"):
+        convert_to_nanoseconds(text, 0)
+
+
+@pytest.mark.parametrize(
+    "text", ["19700101T000001.000000002", "1970/1/1 08:00:01.000000002 +0800", " 1970-01-01 00:00:01,000000002 UTC"]
+)
+def test_variants_of_iso_8601_keep_every_digit(text: str) -> None:
+    assert convert_to_nanoseconds(text, 0) == 10**9 + 2
+
+
+def test_now_does_not_depend_on_the_local_zone() -> None:
+    try:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("TZ", "AWST-8")
+            time.tzset()
+            assert abs(convert_to_nanoseconds("now", 0) - time.time_ns()) < 3600 * 10**9
+    finally:
+        time.tzset()
+
+
+def test_time_scalars_and_bytes_are_utc_instants(client: Client) -> None:
+    writer = create_table(client, "time_scalars", "seen TIMESTAMP(9)")
+    seen = Time(["2027-01-01T00:00:37.123456789"] * 2, scale="tai")
+    seen[1] = np.ma.masked
+    writer.send_rows(list(Table({"ts": np.array(TIMES, "S"), "seen": seen})))
+    writer.close_streams()
+    assert read_values(client, "time_scalars_all") == [
+        {"ts": START, "seen": START + pd.Timedelta(123456789)},
+        {"ts": START + SECOND, "seen": None},
+    ]
+
+
+def test_unsorted_fits_columns_are_sent(client: Client) -> None:
+    writer = create_table(client, "fits_columns", "id BIGINT")
+    writer.send_rows(pd.DataFrame({"ts": np.array(TIMES[::-1], "S"), "id": np.array([2, 1], ">i4")}))
+    writer.close_streams()
+    assert [row["id"] for row in read_values(client, "fits_columns_all")] == [1, 2]
+
+
+def test_time_without_a_certain_instant_is_refused(client: Client) -> None:
+    writer = create_table(client, "uncertain_times", "id BIGINT")
+    leap_second = Time(["2016-12-31T23:59:60.5"])
+    for value in ("today", pd.Period("2027-01-01"), leap_second[0], "2027-01-01T00:00:00.0000000001"):
+        with pytest.raises(AustralisError, match="expected|leap second"):
+            writer.send_rows([{"ts": value}])
+    with pytest.raises(AustralisError, match="leap second"):
+        writer.send_rows(Table({"ts": leap_second}))
+
+
+def test_float_for_a_varchar_is_refused(client: Client) -> None:
+    writer = create_table(client, "float_text", "id VARCHAR")
+    frame = pd.DataFrame({"ts": TIMES, "id": [1207, None]})
+    for rows in (frame, frame.astype({"id": "category"}), [{"ts": TIMES[0], "id": frame["id"][0]}]):
+        with pytest.raises(AustralisError, match="Int64"):
+            writer.send_rows(rows)
+    writer.send_rows(frame.astype({"id": "Int64"}))
+    writer.send_rows(pd.DataFrame({"ts": [START + 2 * SECOND], "id": [np.nan]}))
+    writer.close_streams()
+    assert [row["id"] for row in read_values(client, "float_text_all")] == ["1207", None, None]
+
+
+def test_long_double_column_keeps_its_digits_in_a_decimal(client: Client) -> None:
+    writer = create_table(client, "long_doubles", "mjd DECIMAL(18, 13)")
+    writer.send_rows(pd.DataFrame({"ts": TIMES, "mjd": np.array(["58743.6287659368912", "nan"], np.longdouble)}))
+    writer.close_streams()
+    assert [str(row["mjd"]) for row in read_values(client, "long_doubles_all")] == ["58743.6287659368912", "None"]

@@ -4,6 +4,7 @@ import hashlib
 import json
 import subprocess
 from contextlib import closing
+from decimal import localcontext
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from test_lifecycle import TIMING, format_seconds
 from australis import Client, Column, KeyTolerance, QueryDescription, _matcher
 from australis._alert_store import AlertStore
 from australis._lifecycle import AlertTiming
+from australis._schema import parse_interval
 from australis._time import format_time
 
 CASES = json.loads((REPOSITORY / "client/src/test/resources/tolerance-cases.json").read_text())["cases"]
@@ -55,6 +57,13 @@ def test_shared_cases_hold_with_and_without_restarts(name: str, tmp_path: Path) 
             assert apply_event(continuous, event, CASES[name]["rows"]) == expected
             with closing(AlertStore(tmp_path / "state", QUERY, 0)) as restarted:
                 assert apply_event(restarted, event, CASES[name]["rows"]) == expected
+
+
+def test_decimal_precision_of_the_program_changes_no_result() -> None:
+    rows = {"a": [1, 1000, 10, 1, 0, 1], "b": [1, 1000, 15.04, 1, 0, 1]}
+    with localcontext(prec=2), closing(AlertStore(None, QUERY, 0)) as store:
+        assert apply_event(store, "tentative 0 10 a b", rows) == ["new a a", "new b b"]
+        assert parse_interval("PT1M1.234S").value == 61_234_000_000
 
 
 def test_keeps_every_open_alert_but_only_the_latest_closed_ones(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -2,14 +2,17 @@
 
 import base64
 import re
+import sys
 from collections.abc import Iterable, Mapping
-from typing import Any, Protocol, runtime_checkable
+from datetime import date
+from typing import Any, Protocol, cast, runtime_checkable
 
 import numpy as np
 import pandas as pd
 
 from australis._errors import AustralisError
 from australis._schema import Column, JsonObject, TableDescription
+from australis._time import normalize_time_text
 
 
 @runtime_checkable
@@ -23,6 +26,8 @@ Rows = pd.DataFrame | ConvertibleTable | Iterable[Mapping[str, Any]]
 
 _NUMERIC_KINDS = {"BIGINT", "DECIMAL", "DOUBLE", "INT", "REAL"}
 _FIRST_AMBIGUOUS_FLOAT = 2.0**53
+# pandas reads these texts as a missing time.
+_MISSING_TIME_TEXTS = {"", "nan", "nat"}
 _ZONE_PATTERN = re.compile(r"\d[T ]\d.*[Z+-]")
 
 
@@ -47,15 +52,19 @@ def convert_to_frame(table: TableDescription, rows: Rows) -> pd.DataFrame:
     frame = frame.rename(columns=lambda name: names[str(name).lower()])
     if frame.columns.has_duplicates:
         raise AustralisError("invalid", f"column {frame.columns[frame.columns.duplicated()][0]!r} appears twice")
-    return frame
+    # pandas cannot reorder the big-endian columns of a FITS file.
+    native_dtypes = {
+        name: dtype.newbyteorder("=")
+        for name, dtype in frame.dtypes.items()
+        if isinstance(dtype, np.dtype) and not dtype.isnative
+    }
+    return frame.astype(native_dtypes) if native_dtypes else frame
 
 
 def convert_to_times(values: "pd.Series[Any]") -> "pd.Series[pd.Timestamp]":
     """Return UTC timestamps in nanoseconds, without a zone. Numbers are refused, since their unit is unknown."""
     try:
         if values.dtype.kind != "M":
-            if any(pd.api.types.is_number(value) for value in values.dropna()):
-                raise ValueError("expected datetimes or ISO 8601 text, not numbers")
             values = _parse_times(values)
         times: pd.Series[pd.Timestamp] = values if values.dt.tz is None else values.dt.tz_convert(None)
         return times.dt.as_unit("ns")
@@ -70,9 +79,8 @@ def encode_columns(table: TableDescription, frame: pd.DataFrame) -> JsonObject:
 
 def _parse_times(values: "pd.Series[Any]") -> "pd.Series[Any]":
     """Parse texts that have a zone apart from the rest, to which pandas 2 would apply the latest offset."""
+    values = pd.Series([_normalize_time(value) for value in values], values.index, object, values.name)
     has_zone = np.array([isinstance(value, str) and bool(_ZONE_PATTERN.search(value)) for value in values], bool)
-    # pandas 2 refuses subclasses of str, such as the scalars of a NumPy array.
-    values = values.map(lambda value: str(value) if isinstance(value, str) else value)
     times = np.empty(len(values), "datetime64[ns]")
     for selection in (has_zone, ~has_zone):
         parsed = pd.to_datetime(values[selection], utc=True, format="ISO8601")
@@ -80,9 +88,42 @@ def _parse_times(values: "pd.Series[Any]") -> "pd.Series[Any]":
     return pd.Series(times, index=values.index, name=values.name)
 
 
+def _normalize_time(value: Any) -> str | date | np.datetime64 | None:
+    """Refuse other objects, since pandas would parse their display text."""
+    if isinstance(value, str | bytes):
+        text = value.decode() if isinstance(value, bytes) else value
+        return None if text.lower() in _MISSING_TIME_TEXTS else normalize_time_text(text)
+    if isinstance(value, date | np.datetime64):
+        return value
+    if _is_astropy_time(value) and value.isscalar:
+        return cast(np.datetime64, _convert_astropy_time(value)[()])
+    if pd.api.types.is_scalar(value) and pd.isna(value):
+        return None
+    actual = "numbers" if pd.api.types.is_number(value) else type(value).__name__
+    raise ValueError(f"expected datetimes or ISO 8601 text, not {actual}")
+
+
+def _is_astropy_time(value: object) -> bool:
+    module = sys.modules.get("astropy.time")
+    return module is not None and isinstance(value, module.Time)
+
+
+def _convert_astropy_time(time: Any) -> np.ndarray[Any, Any]:
+    """Return the UTC instants of a `Time`, with NaT for masked ones."""
+    from astropy.time import ScaleValueError
+
+    try:
+        return np.where(time.mask, np.datetime64("NaT", "ns"), np.asarray(time.utc.datetime64))
+    except (ValueError, ScaleValueError) as error:
+        raise AustralisError("invalid", f"a Time is a leap second or has no UTC timestamp: {error}") from error
+
+
 def copy_row(row: Mapping[str, Any]) -> dict[str, Any]:
     """Return a copy in which each masked scalar of NumPy or astropy is None, or its value if its mask is not set."""
-    values = dict(row)
+    try:
+        values = dict(row)
+    except (TypeError, ValueError) as error:
+        raise AustralisError("invalid", f"a row is a {type(row).__name__}; expected a mapping") from error
     for name, value in values.items():
         if isinstance(value, np.ndarray) and value.ndim == 0 and hasattr(value, "mask"):
             values[name] = None if value.mask else _get_unmasked_array(value)[()]
@@ -104,12 +145,11 @@ def _convert_table(table: Any) -> pd.DataFrame:
 
 def _convert_astropy_table(table: Any) -> pd.DataFrame:
     """Repair `Table.to_pandas`, which ignores the scale of a `Time` and rounds masked integers above 2**53."""
-    from astropy.time import Time
-
+    times = {name: _convert_astropy_time(column) for name, column in table.columns.items() if _is_astropy_time(column)}
     frame: pd.DataFrame = table.to_pandas(index=False)
     for name, column in table.columns.items():
-        if isinstance(column, Time):
-            frame[name] = pd.Series(np.asarray(column.utc.datetime64)).mask(frame[name].isna())
+        if name in times:
+            frame[name] = times[name]
         elif isinstance(column, np.ndarray) and hasattr(column, "mask") and column.dtype.kind in "iu":
             mask = np.broadcast_to(column.mask, column.shape).copy()
             frame[name] = pd.arrays.IntegerArray(_get_unmasked_array(column), mask)
@@ -127,11 +167,16 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
         raise AustralisError(
             "invalid", f"column {column.name!r}: a float of 2**53 or more has lost digits; use the dtype Int64"
         )
+    if column.kind == "VARCHAR" and _has_float(values):
+        raise AustralisError(
+            "invalid", f"column {column.name!r}: the text of a float is ambiguous; use the dtype Int64 or string"
+        )
     if column.kind == "DECIMAL" and _is_single_precision(values):
         # As in a cast, a float32 stands for its shortest text. That of the equal float64 has further digits.
         singles = values.to_numpy(np.float32, na_value=np.nan)
         return [None if np.isnan(value) else _format_value(column, value) for value in singles]
-    if column.kind in _NUMERIC_KINDS and values.dtype.kind == "f":
+    is_long_double = values.dtype.kind == "f" and getattr(values.dtype, "itemsize", 0) > 8
+    if column.kind in _NUMERIC_KINDS and values.dtype.kind == "f" and not (needs_digits and is_long_double):
         # In a nullable or Arrow dtype, NaN is not missing.
         floats = pd.Series(values.to_numpy("<f8", na_value=np.nan))
         return _pack_array("float64", floats.to_numpy("<f8", na_value=0), floats)
@@ -158,6 +203,12 @@ def _convert_to_dense(sparse: Any) -> Any:
 def _is_single_precision(values: "pd.Series[Any]") -> bool:
     dtype = values.dtype.categories.dtype if isinstance(values.dtype, pd.CategoricalDtype) else values.dtype
     return dtype.kind == "f" and getattr(dtype, "itemsize", None) in (2, 4)
+
+
+def _has_float(values: "pd.Series[Any]") -> bool:
+    return values.dtype.kind in "fO" and any(
+        isinstance(value, float | np.floating) and not np.isnan(value) for value in values.tolist()
+    )
 
 
 def _has_ambiguous_float(values: "pd.Series[Any]") -> bool:

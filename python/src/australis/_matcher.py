@@ -6,7 +6,7 @@ The rules are those of the Java class `AlertMatcher`, and both are tested agains
 import json
 import math
 import sqlite3
-from decimal import Decimal
+from decimal import MAX_PREC, Context, Decimal, localcontext
 from typing import Any
 
 from australis._schema import JsonObject, QueryDescription, parse_interval
@@ -16,6 +16,9 @@ RETAINED_ALERT_COUNT = 10_000
 
 # Exceeds the rounding error of _compute_separation, so that the limit is inclusive on every platform.
 _SEPARATION_MARGIN_DEGREES = 1e-12
+
+# The context of the calling program may round.
+_EXACT_CONTEXT = Context(prec=MAX_PREC)
 
 # `value` is the last coordinate of the first row's first point. `extents` has a list of points for each tolerance.
 SCHEMA = """
@@ -42,7 +45,10 @@ class Matcher:
 
     def assign_ids(self, rows: list[JsonObject]) -> list[JsonObject]:
         """Return `rows` with the ids of their alerts, and their own as `row_id`."""
-        return [row | {"id": self._assign_id(row), "row_id": row["id"]} for row in rows] if self._tolerances else rows
+        if not self._tolerances:
+            return rows
+        with localcontext(_EXACT_CONTEXT):
+            return [row | {"id": self._assign_id(row), "row_id": row["id"]} for row in rows]
 
     def evict_alerts(self, closed_before: int) -> None:
         """Forget surplus alerts whose rows are all before `closed_before`."""

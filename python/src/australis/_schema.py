@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from decimal import Decimal
+from fractions import Fraction
 from typing import Any
 
 import pandas as pd
@@ -18,7 +19,7 @@ _SECONDS_BY_UNIT = {"H": 3600, "M": 60, "S": 1}
 
 def parse_interval(text: str) -> pd.Timedelta:
     # pandas does not parse signed components, as in PT-1M-0.5S.
-    seconds = sum(Decimal(number) * _SECONDS_BY_UNIT[unit] for number, unit in re.findall(r"(-?[\d.]+)([HMS])", text))
+    seconds = sum(Fraction(number) * _SECONDS_BY_UNIT[unit] for number, unit in re.findall(r"(-?[\d.]+)([HMS])", text))
     return pd.Timedelta(int(seconds * 10**9), unit="ns")
 
 

@@ -3,6 +3,7 @@
 import io
 import json
 import math
+import os
 import time
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
@@ -39,8 +40,15 @@ def read_events(
     Raises `unavailable` on a connection failure after `timeout` seconds without stable output. With
     `includes_timing`, an `alert_timing` event precedes the stable events to which it applies.
     """
-    with closing(HeldVersions()) as held_versions:
-        yield from _read_connections(transport, query, start, until, timeout, held_versions, includes_timing)
+    process_id = os.getpid()
+    with (
+        closing(HeldVersions()) as held_versions,
+        closing(_read_connections(transport, query, start, until, timeout, held_versions, includes_timing)) as events,
+    ):
+        for event in events:
+            yield event
+            if os.getpid() != process_id:
+                raise AustralisError("invalid", f"the subscription belongs to process {process_id}, which has forked")
 
 
 def _read_connections(

@@ -11,10 +11,11 @@ from australis._errors import AustralisError
 BEGINNING = -(2**63)
 END = 2**63 - 1
 
-# pandas also parses dates such as 01/02/2027, and guesses the order of their fields.
-_YEAR_FIRST_PATTERN = re.compile(r"\s*(\d{4}(?!\d)|\d{8}|now$)")
-# pandas inverts the offset of UTC+3, and ignores that of UTC +3.
-_NAMED_ZONE_OFFSET_PATTERN = re.compile(r"(UTC|GMT)\s*[+-][0:]*[1-9]")
+# In other text, pandas guesses the order of the fields, drops or inverts the zone, or truncates the fraction.
+_ISO_8601_PATTERN = re.compile(
+    r"(\d{8}|\d{4}([-/]\d\d?){0,2})([T ]\d\d?(:?\d\d(:?\d\d(\.\d{1,9}0*)?)?)? ?(Z|[+-]\d\d?(:?\d\d)?)?)?"
+)
+_UTC_SUFFIX_PATTERN = re.compile(r" ?(UTC|GMT)$")
 
 TimeLike = str | datetime | np.datetime64
 
@@ -23,12 +24,25 @@ def convert_to_nanoseconds(time: TimeLike | None, default: int) -> int:
     """Return `time` in nanoseconds, or `default` if it is None. A time without a zone is UTC."""
     if time is None:
         return default
-    is_ambiguous = isinstance(time, str) and (
-        not _YEAR_FIRST_PATTERN.match(time) or _NAMED_ZONE_OFFSET_PATTERN.search(time) is not None
-    )
-    if is_ambiguous or not isinstance(time, TimeLike) or pd.isna(timestamp := pd.Timestamp(time)):
-        raise AustralisError("invalid", f"{time!r} is not a timestamp; expected ISO 8601 text or a datetime")
-    return timestamp.value
+    try:
+        if not isinstance(time, TimeLike) or pd.isna(time):
+            raise ValueError("expected ISO 8601 text or a datetime")
+        if not isinstance(time, str):
+            return pd.Timestamp(time).value
+        return (pd.Timestamp.now("UTC") if time == "now" else pd.Timestamp(normalize_time_text(time))).value
+    except (ValueError, OverflowError) as error:
+        raise AustralisError("invalid", f"{time!r} is not a timestamp: {error}") from error
+
+
+def normalize_time_text(text: str) -> str:
+    """Return `text` in a form that pandas parses exactly, or raise `ValueError`."""
+    if _ISO_8601_PATTERN.fullmatch(text):
+        # pandas 2 refuses subclasses of str, such as the scalars of a NumPy array.
+        return str(text)
+    normalized = _UTC_SUFFIX_PATTERN.sub("Z", text.strip()).replace(",", ".")
+    if not _ISO_8601_PATTERN.fullmatch(normalized):
+        raise ValueError(f"expected ISO 8601 with at most 9 fractional digits and a numeric zone, not {text!r}")
+    return normalized
 
 
 def create_timestamp(nanoseconds: int) -> pd.Timestamp | None:

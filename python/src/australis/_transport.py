@@ -3,10 +3,12 @@
 import io
 import json
 import logging
+import os
 import ssl
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from ipaddress import ip_address
 from pathlib import Path
 from queue import Empty, SimpleQueue
@@ -41,13 +43,15 @@ class Transport:
         self.closed = False
         self._urls = [url.rstrip("/") for url in urls]
         self.node_index = 0
-        self._pool = urllib3.PoolManager(
+        self._create_pool = partial(
+            urllib3.PoolManager,
             headers={"Authorization": f"Bearer {token}"},
             ssl_context=None if ca_file is None else create_tls_context(Path(ca_file)),
             maxsize=_POOL_SIZE,
             retries=False,
             blocksize=_BLOCK_BYTES,
         )
+        self._pool_with_process_id = self._create_pool(), os.getpid()
 
     def request_json(
         self,
@@ -129,17 +133,24 @@ class Transport:
 
     def close(self) -> None:
         self.closed = True
-        self._pool.clear()
+        self._get_pool().clear()
+
+    def _get_pool(self) -> urllib3.PoolManager:
+        """Return the pool of this process. On an inherited connection, it could read the response of another."""
+        if self._pool_with_process_id[1] != os.getpid():
+            self._pool_with_process_id = self._create_pool(), os.getpid()
+        return self._pool_with_process_id[0]
 
     def _send_request(
         self, node_index: int, path: str, body: bytes | None, read_timeout: float
     ) -> urllib3.BaseHTTPResponse:
+        pool = self._get_pool()
         # The connect timeout also limits each write, so a large body goes in blocks that a slow link can carry in time.
-        response = self._pool.request(
+        response = pool.request(
             "GET" if body is None else "POST",
             self._urls[node_index] + path,
             body=None if body is None else io.BytesIO(body),
-            headers={**self._pool.headers, "Content-Length": str(len(body or b""))},
+            headers={**pool.headers, "Content-Length": str(len(body or b""))},
             timeout=urllib3.Timeout(connect=_CONNECT_TIMEOUT_SECONDS, read=read_timeout),
             preload_content=False,
             redirect=False,
