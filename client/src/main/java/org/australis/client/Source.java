@@ -109,8 +109,14 @@ public final class Source implements AutoCloseable {
     private CompletableFuture<Void> submitSegment(
             List<String> streamNames, long rowBytes, Supplier<CompletableFuture<Void>> submission) {
         return quota.runBelowLimits(() -> {
-            CompletableFuture<Void> acknowledgement =
-                    loop.process().submit(() -> acknowledgementOrder.addSegment(streamNames, submission.get()));
+            Thread caller = Thread.currentThread();
+            CompletableFuture<Void> acknowledgement = loop.process().submit(() -> {
+                CompletableFuture<Void> outcome = submission.get();
+                if (journal != null && outcome.isCompletedExceptionally()) {
+                    quota.addSpoolFailure(caller, Futures.unwrapError(outcome.exceptionNow()));
+                }
+                return acknowledgementOrder.addSegment(streamNames, outcome);
+            });
             quota.addSegment(rowBytes, acknowledgement);
             writeJournal(rowBytes, SourceJournal::syncSegments);
             return acknowledgement;
@@ -146,7 +152,10 @@ public final class Source implements AutoCloseable {
         });
     }
 
-    /** Waits until all earlier calls would survive a power loss. Without a spool directory, this is {@link #flush}. */
+    /**
+     * Waits until all earlier calls would survive a power loss. The failure of a segment that could not be spooled is
+     * thrown like a refusal in {@link #flush}. Without a spool directory, this is {@link #flush}.
+     */
     public void sync() {
         if (writeJournal(0, SourceJournal::sync)) {
             quota.waitForWrites();

@@ -27,10 +27,9 @@ final class SourceQuota {
     private long unsyncedBytes;
     private long nextSequenceNumber;
     private final LongSortedSet pendingSequenceNumbers = new LongLinkedOpenHashSet();
-    /** The failures that no flush has thrown. */
-    private final Failures unreportedFailures = new Failures();
-    /** A sender also gets the failures that another thread's flush has thrown. */
-    private final Map<Thread, Failures> failuresBySender = new WeakHashMap<>();
+    private final LongSortedSet unsyncedSequenceNumbers = new LongLinkedOpenHashSet();
+    private final FailureReports segmentFailures = new FailureReports();
+    private final FailureReports spoolFailures = new FailureReports();
 
     private boolean closed;
 
@@ -55,18 +54,25 @@ final class SourceQuota {
         unacknowledgedBytes += segmentBytes;
         long sequenceNumber = nextSequenceNumber++;
         pendingSequenceNumbers.add(sequenceNumber);
-        Failures senderFailures = getCallerFailures();
+        Thread sender = Thread.currentThread();
         Futures.addCallbacks(
                 acknowledgement,
-                _ -> finishSegment(sequenceNumber, segmentBytes, senderFailures, null),
-                error -> finishSegment(sequenceNumber, segmentBytes, senderFailures, error));
+                _ -> finishSegment(sequenceNumber, segmentBytes, sender, null),
+                error -> finishSegment(sequenceNumber, segmentBytes, sender, error));
     }
 
     /** Counts a write to the spool directory until {@code completion}, which fails only if the loop stops. */
     synchronized void addWrite(long rowBytes, CompletableFuture<Void> completion) {
         long writeBytes = SEGMENT_OVERHEAD_BYTES + rowBytes;
         unsyncedBytes += writeBytes;
-        Futures.addCallbacks(completion, _ -> finishWrite(writeBytes), _ -> markClosed());
+        long sequenceNumber = nextSequenceNumber++;
+        unsyncedSequenceNumbers.add(sequenceNumber);
+        Futures.addCallbacks(completion, _ -> finishWrite(sequenceNumber, writeBytes), _ -> markClosed());
+    }
+
+    /** Records that a segment of {@code sender} has not entered the spool directory. */
+    synchronized void addSpoolFailure(Thread sender, AustralisException error) {
+        spoolFailures.addFailure(sender, error);
     }
 
     synchronized long getUnacknowledgedBytes() {
@@ -74,24 +80,22 @@ final class SourceQuota {
     }
 
     synchronized void waitForWrites() {
-        loop.waitUntil(this, () -> closed || unsyncedBytes == 0);
+        long endSequenceNumber = nextSequenceNumber;
+        loop.waitUntil(this, () -> closed || !hasElementBefore(unsyncedSequenceNumbers, endSequenceNumber));
         requireOpen();
+        spoolFailures.throwFailure();
     }
 
     synchronized void waitForAcknowledgements() {
         long endSequenceNumber = nextSequenceNumber;
-        Failures callerFailures = getCallerFailures();
         loop.waitUntil(
                 this,
-                () -> pendingSequenceNumbers.isEmpty()
-                        || pendingSequenceNumbers.firstLong() >= endSequenceNumber
-                        || callerFailures.hasRefusal()
-                        || unreportedFailures.hasRefusal());
-        callerFailures.addFailure(unreportedFailures.removeFailure());
-        AustralisException failure = callerFailures.removeFailure();
-        if (failure != null) {
-            throw ClientLoop.copyError(failure);
-        }
+                () -> !hasElementBefore(pendingSequenceNumbers, endSequenceNumber) || segmentFailures.hasRefusal());
+        segmentFailures.throwFailure();
+    }
+
+    private static boolean hasElementBefore(LongSortedSet sequenceNumbers, long end) {
+        return !sequenceNumbers.isEmpty() && sequenceNumbers.firstLong() < end;
     }
 
     /** Returns false if the source was closed before. */
@@ -115,22 +119,46 @@ final class SourceQuota {
         }
     }
 
-    private synchronized void finishWrite(long writeBytes) {
+    private synchronized void finishWrite(long sequenceNumber, long writeBytes) {
+        unsyncedSequenceNumbers.remove(sequenceNumber);
         unsyncedBytes -= writeBytes;
         notifyAll();
     }
 
     private synchronized void finishSegment(
-            long sequenceNumber, long segmentBytes, Failures senderFailures, @Nullable AustralisException error) {
+            long sequenceNumber, long segmentBytes, Thread sender, @Nullable AustralisException error) {
         unacknowledgedBytes -= segmentBytes;
         pendingSequenceNumbers.remove(sequenceNumber);
-        senderFailures.addFailure(error);
-        unreportedFailures.addFailure(error);
+        segmentFailures.addFailure(sender, error);
         notifyAll();
     }
 
-    private synchronized Failures getCallerFailures() {
-        return failuresBySender.computeIfAbsent(Thread.currentThread(), _ -> new Failures());
+    /** Reports a failure to the next caller, and also to the next call of the thread that sent the segment. */
+    private static final class FailureReports {
+        private final Failures unreportedFailures = new Failures();
+        private final Map<Thread, Failures> failuresBySender = new WeakHashMap<>();
+
+        void addFailure(Thread sender, @Nullable AustralisException error) {
+            getFailures(sender).addFailure(error);
+            unreportedFailures.addFailure(error);
+        }
+
+        boolean hasRefusal() {
+            return getFailures(Thread.currentThread()).hasRefusal() || unreportedFailures.hasRefusal();
+        }
+
+        void throwFailure() {
+            Failures callerFailures = getFailures(Thread.currentThread());
+            callerFailures.addFailure(unreportedFailures.removeFailure());
+            AustralisException failure = callerFailures.removeFailure();
+            if (failure != null) {
+                throw ClientLoop.copyError(failure);
+            }
+        }
+
+        private Failures getFailures(Thread sender) {
+            return failuresBySender.computeIfAbsent(sender, _ -> new Failures());
+        }
     }
 
     /** Keeps the first refusal, or else the first TRIMMED outcome, which must hide no refusal. */

@@ -41,6 +41,21 @@ class SourceQuotaTest {
     }
 
     @Test
+    void syncDoesNotWaitForALaterWrite() throws InterruptedException {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        quota.addWrite(1, completion);
+        Thread syncer = Thread.ofPlatform().daemon().start(quota::waitForWrites);
+        while (syncer.getState() != Thread.State.WAITING) {
+            Thread.sleep(1);
+        }
+
+        quota.addWrite(1, new CompletableFuture<>());
+        completion.complete(null);
+
+        assertThat(syncer.join(Duration.ofSeconds(30))).isTrue();
+    }
+
+    @Test
     void flushDoesNotWaitForALaterSegment() throws InterruptedException {
         CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
         quota.addSegment(1, acknowledgement);

@@ -9,11 +9,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.australis.client.AustralisClient;
+import org.australis.client.RowBuffer;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
 import org.australis.client.StreamWriter;
@@ -125,6 +129,46 @@ class AustralisClientTest {
         writer.closeStream().join();
         source.flush();
         assertThat(readStableIds(client.subscribe("q", Timestamps.BEGINNING))).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aWriterDividesALargeSpanAndRefusesOneLargeTimestamp() {
+        StreamWriter writer = openTextSource().openStream("s");
+        for (int row = 0; row < 20; row++) {
+            writer.appendRow(START.plusSeconds(row), createLargeText(row));
+            writer.appendRow(START.plusSeconds(60), createLargeText(row));
+        }
+
+        assertThatThrownBy(writer::closeStream).hasMessageContainingAll("00:01:00", "the limit of one segment");
+        writer.sendBoundary(START.plusSeconds(60)).join();
+
+        assertThat(client.select("SELECT COUNT(*) FROM texts").next().getLongs(0)[0])
+                .isEqualTo(20);
+    }
+
+    @Test
+    void syncThrowsForASegmentThatIsNotInTheSpool() {
+        Source source = openTextSource();
+        RowBuffer rows = new RowBuffer(source.getDefinition());
+        IntStream.range(0, 20).forEach(row -> rows.appendRow(START, createLargeText(row)));
+
+        var _ = source.send(List.of("s"), Timestamps.BEGINNING, Timestamps.END, rows.takeRows());
+
+        assertThatThrownBy(source::sync).hasMessageContaining("the limit is");
+        source.sync();
+    }
+
+    private Source openTextSource() {
+        client.executeSql("""
+                CREATE TABLE texts (ts TIMESTAMP(6) NOT NULL, content VARCHAR) WITH (time_column = 'ts');
+                CREATE STREAM 's' INTO texts WITH (region = 'r01')""");
+        return client.openSource("texts", SourceOptions.createDurable(directory.resolve("spool")));
+    }
+
+    private static String createLargeText(int seed) {
+        byte[] bytes = new byte[500_000];
+        new Random(seed).nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
     }
 
     @Test
