@@ -5,11 +5,15 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,9 @@ public final class Webhook implements AutoCloseable {
     private static final long MIN_RETRY_DELAY_MILLIS = 100;
     private static final long MAX_RETRY_DELAY_MILLIS = 5000;
     private static final long MAX_REQUESTED_DELAY_SECONDS = 300;
+
+    /** The JDK fails such an exchange without passing on its status. */
+    private static final String JDK_ERROR_OF_204_WITH_BODY = "unexpected content length header with 204 response";
 
     private record Failure(String cause, long requestedDelayMillis) {}
 
@@ -92,26 +99,37 @@ public final class Webhook implements AutoCloseable {
         }
     }
 
+    /** Returns the delay of a {@code Retry-After} header, which is a number of seconds or a date. */
+    static long parseRetryDelayMillis(String value, Instant now) {
+        try {
+            Duration delay = value.matches("[0-9]{1,9}")
+                    ? Duration.ofSeconds(Long.parseLong(value))
+                    : Duration.between(now, DateTimeFormatter.RFC_1123_DATE_TIME.parse(value, Instant::from));
+            return Math.clamp(delay.toMillis(), 0, TimeUnit.SECONDS.toMillis(MAX_REQUESTED_DELAY_SECONDS));
+        } catch (DateTimeParseException _) {
+            return 0;
+        }
+    }
+
     /** The timeout of a request would not cover the body of its response. */
     private @Nullable Failure sendRequest(HttpRequest request) throws InterruptedException {
-        CompletableFuture<HttpResponse<Void>> exchange =
-                client.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+        // The status decides, even if the body of the response fails.
+        AtomicBoolean isAccepted = new AtomicBoolean();
+        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request, response -> {
+            isAccepted.set(response.statusCode() / 100 == 2);
+            return HttpResponse.BodySubscribers.discarding();
+        });
         try {
             HttpResponse<Void> response = exchange.get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-            long delaySeconds = response.headers()
-                    .firstValue("Retry-After")
-                    .filter(value -> value.matches("[0-9]{1,9}"))
-                    .map(Long::parseLong)
-                    .orElse(0L);
-            return response.statusCode() / 100 == 2
+            String retryAfter = response.headers().firstValue("Retry-After").orElse("0");
+            return isAccepted.get()
                     ? null
-                    : new Failure(
-                            "status " + response.statusCode(),
-                            TimeUnit.SECONDS.toMillis(Math.min(delaySeconds, MAX_REQUESTED_DELAY_SECONDS)));
+                    : new Failure("status " + response.statusCode(), parseRetryDelayMillis(retryAfter, Instant.now()));
         } catch (ExecutionException exception) {
-            return new Failure(String.valueOf(exception.getCause()), 0);
+            String cause = String.valueOf(exception.getCause());
+            return isAccepted.get() || cause.endsWith(JDK_ERROR_OF_204_WITH_BODY) ? null : new Failure(cause, 0);
         } catch (TimeoutException _) {
-            return new Failure("no response within " + REQUEST_TIMEOUT.toSeconds() + " s", 0);
+            return isAccepted.get() ? null : new Failure("no response within " + REQUEST_TIMEOUT.toSeconds() + " s", 0);
         } finally {
             exchange.cancel(true);
         }
