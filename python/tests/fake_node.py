@@ -11,7 +11,7 @@ START = "2027-01-01T00:00:10Z"
 FRONTIER = "2027-01-01T00:00:20Z"
 COLUMNS = [{"name": "n", "type": "INT", "nullable": True}]
 DESCRIPTION = {"id": 1, "first_id": 1, "name": "q", "columns": COLUMNS, "key": ["n"], "key_tolerances": []}
-ROW = {"id": "1", "time": START, "values": {"n": 7}}
+ROW = {"id": "0000000000000001", "time": START, "values": {"n": 7}}
 MISSING_BY_STATE = {"lacks_input": [{"table": "t"}], "lacks_replica": [{"fragment": "q/stage-1"}]}
 
 NodeState = Literal["healthy", "paused", "lacks_input", "lacks_replica", "has_failed_query"]
@@ -66,6 +66,12 @@ class RequestHandler(BaseHTTPRequestHandler):
         else:
             self.write_chunk(DESCRIPTION)
         self.wfile.write(b"0\r\n\r\n")
+
+    def do_POST(self) -> None:
+        self.server.requests.append((self.client_address[1], self.path))
+        self.send_response(503 if self.server.state == "lacks_replica" else 200)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
 
     def write_chunk(self, body: dict[str, Any]) -> None:
         line = json.dumps(body).encode() + b"\n"

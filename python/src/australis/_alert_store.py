@@ -15,6 +15,7 @@ from australis._transport import LOG
 
 _APPLICATION_ID = int.from_bytes(b"AALP")
 _FORMAT_VERSION = 3
+# `acknowledged_count` is NULL until the first event, and `frontier` is NULL after the cluster has refused the start.
 _VERSION_1_SCHEMA = f"""
 PRAGMA application_id = {_APPLICATION_ID};
 PRAGMA user_version = 1;
@@ -82,6 +83,11 @@ class AlertStore:
             self._store_batch(batch)
         yield from self._deliver_batch(batch, 0)
 
+    def discard_start(self) -> None:
+        """Make the next run's `start` count, unless an event has been applied."""
+        with self._database:
+            self._database.execute("UPDATE subscription SET frontier = NULL WHERE acknowledged_count IS NULL")
+
     def close(self) -> None:
         self._database.close()
 
@@ -116,7 +122,7 @@ class AlertStore:
         if not self._database.execute("SELECT 1 FROM sqlite_master").fetchall():
             with self._database:
                 self._database.executescript(f"BEGIN; {_VERSION_1_SCHEMA}")
-                self._database.execute("INSERT INTO subscription VALUES (?, ?, 0)", [identity, start])
+                self._database.execute("INSERT INTO subscription VALUES (?, ?, NULL)", [identity, start])
         [(application_id, version)] = self._database.execute("SELECT * FROM pragma_application_id, pragma_user_version")
         if application_id != _APPLICATION_ID or not 1 <= version <= _FORMAT_VERSION:
             raise AustralisError("invalid", f"{self._state_file} is not a state file of version 1 to {_FORMAT_VERSION}")
@@ -128,4 +134,8 @@ class AlertStore:
             self._database.executescript(_UPGRADE_TO_VERSION_2)
         if version <= 2:
             self._database.executescript(_UPGRADE_TO_VERSION_3)
+        if frontier is None:
+            with self._database:
+                self._database.execute("UPDATE subscription SET frontier = ?", [start])
+            return start
         return int(frontier)

@@ -18,6 +18,7 @@ from australis._alert_store import AlertStore
 from australis._encoding import Rows, convert_to_frame, encode_columns
 from australis._errors import AustralisError, QueryDroppedError
 from australis._events import Alert, Event, decode_event
+from australis._lease import RecordLease
 from australis._lifecycle import AlertTiming
 from australis._record import convert_to_astropy, fetch_stable_frontier, read_stable_frame
 from australis._schema import QueryDescription, TableDescription, parse_columns, parse_query_description
@@ -120,7 +121,10 @@ class Client:
         """Yield the events of the result times `[start, until)`, until they are stable or the query ends."""
         description = self.describe_query(query)
         span = convert_to_nanoseconds(start, BEGINNING), convert_to_nanoseconds(until, END)
-        with closing(read_events(self._transport, description, *span)) as events:
+        with (
+            RecordLease(self._transport, description, span[0], is_resumable=False) as lease,
+            closing(lease.track_events(read_events(self._transport, description, *span))) as events,
+        ):
             for event in events:
                 yield decode_event(description.columns, event)
 
@@ -148,7 +152,10 @@ class Client:
         )
         with (
             closing(AlertStore(state_file, description, convert_to_nanoseconds(start, BEGINNING))) as store,
-            closing(read_events(self._transport, description, store.frontier, end, includes_timing=True)) as events,
+            RecordLease(self._transport, description, store.frontier, is_resumable=bool(state_file)) as lease,
+            closing(
+                lease.track_events(read_events(self._transport, description, store.frontier, end, includes_timing=True))
+            ) as events,
         ):
             yield from store.deliver_pending()
             try:
@@ -162,6 +169,8 @@ class Client:
             except AustralisError as error:
                 if isinstance(error, QueryDroppedError):
                     yield from store.withdraw_open_alerts()
+                elif error.code == "not_found":
+                    store.discard_start()
                 raise
 
     def read_dataframe(

@@ -1,10 +1,12 @@
 """Reads the stable record into pandas and astropy."""
 
+from contextlib import closing
 from typing import TYPE_CHECKING
 
 import pandas as pd
 
 from australis._errors import AustralisError
+from australis._lease import RecordLease
 from australis._schema import JsonObject, QueryDescription, build_frame
 from australis._stall_monitor import reaches_record
 from australis._subscription import format_query_path, read_events
@@ -42,12 +44,16 @@ def fetch_stable_frontier(transport: Transport, query: str) -> int:
 def read_stable_frame(transport: Transport, query: QueryDescription, start: int, until: int) -> pd.DataFrame:
     chunks = []
     records: list[JsonObject] = []
-    for event in read_events(transport, query, start, until, transport.timeout):
-        if event["type"] == "stable":
-            records += [row["values"] for row in event["rows"]]
-        if len(records) >= _CHUNK_ROW_COUNT:
-            chunks.append(build_frame(query.columns, records))
-            records.clear()
+    with (
+        RecordLease(transport, query, start, is_resumable=False) as lease,
+        closing(lease.track_events(read_events(transport, query, start, until, transport.timeout))) as events,
+    ):
+        for event in events:
+            if event["type"] == "stable":
+                records += [row["values"] for row in event["rows"]]
+            if len(records) >= _CHUNK_ROW_COUNT:
+                chunks.append(build_frame(query.columns, records))
+                records.clear()
     if transport.closed:
         raise AustralisError("unavailable", "the client was closed before the record was complete")
     return pd.concat([*chunks, build_frame(query.columns, records)], ignore_index=True)

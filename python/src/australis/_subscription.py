@@ -27,6 +27,10 @@ def format_query_path(query: str) -> str:
     return f"/v1/queries/{quote(query, safe='')}"
 
 
+def format_cursor(query: QueryDescription, position: int) -> str:
+    return f"{'' if position == BEGINNING else format_time(position)}@{query.first_id or query.id}"
+
+
 def read_events(
     transport: Transport,
     query: QueryDescription,
@@ -113,11 +117,10 @@ def _read_connection(
     path = format_query_path(query.name)
     body = transport.open_response(node_index, path, _SILENCE_TIMEOUT_SECONDS).json()
     described = parse_query_description(body)
-    first_id = query.first_id or query.id
-    is_older = described.id < first_id
+    is_older = described.id < (query.first_id or query.id)
     if not is_older and not query.is_same_query(described):
         raise AustralisError("not_found", f"query {query.name!r} was dropped")
-    parameters = {"from": f"{'' if start == BEGINNING else format_time(start)}@{first_id}"}
+    parameters = {"from": format_cursor(query, start)}
     if until != END:
         parameters["until"] = str(format_time(until))
     if includes_timing:

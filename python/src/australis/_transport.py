@@ -91,14 +91,23 @@ class Transport:
         """GET `path` from one node, once, without reading the body."""
         return self._send_request(node_index, path, None, read_timeout)
 
+    def post_once(self, node_index: int, path: str, read_timeout: float) -> None:
+        """POST an empty body to one node."""
+        self._send_request(node_index, path, b"", read_timeout).drain_conn()
+
     def replace_node(self, failed_index: int, successor_index: int | None = None) -> None:
         """Leave the node `failed_index`, unless another thread has. The default successor is the next that answers."""
         if self.node_index != failed_index:
             return
         if successor_index is None:
-            successor_index = self.find_node(self.list_other_nodes(failed_index), "/healthz", lambda _: True)
+            successor_index = self.find_successor(failed_index)
         if self.node_index == failed_index:
-            self.node_index = (failed_index + 1) % len(self._urls) if successor_index is None else successor_index
+            self.node_index = successor_index
+
+    def find_successor(self, failed_index: int) -> int:
+        """Return the next node that answers, or else the next node."""
+        successor_index = self.find_node(self.list_other_nodes(failed_index), "/healthz", lambda _: True)
+        return (failed_index + 1) % len(self._urls) if successor_index is None else successor_index
 
     def list_other_nodes(self, node_index: int) -> list[int]:
         """Return the indexes of the other nodes, beginning after `node_index`."""

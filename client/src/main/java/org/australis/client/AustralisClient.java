@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.australis.client.admin.AdminClient;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.RecordCursor;
+import org.australis.client.subscriber.RecordLeaseRenewer;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.config.ClusterConfig;
@@ -262,6 +263,15 @@ public final class AustralisClient implements AutoCloseable {
 
     public Subscriber subscribeToReplica(String query, RecordCursor cursor, String node) {
         return openSubscriber(query, cursor, nodes -> nodes.contains(node) ? List.of(node) : nodes);
+    }
+
+    /**
+     * Keeps retention from trimming the record at or after {@code cursor} for 60 s, for a reader whose subscription runs in
+     * another process. It replaces that reader's previous lease, and {@code Timestamps.END} releases it.
+     */
+    public void leaseRecord(String query, long readerId, RecordCursor cursor) {
+        loop.call(() -> admin.describeVersions(query)
+                .thenCompose(versions -> RecordLeaseRenewer.renewOnce(endpoint, readerId, versions, cursor)));
     }
 
     private Subscriber openSubscriber(String query, RecordCursor cursor, UnaryOperator<List<String>> replicaSelector) {

@@ -1,9 +1,11 @@
 package org.australis.client;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,12 +40,17 @@ final class GuardedListener implements QueryListener {
 
     @Override
     public List<String> selectReplicas(List<String> outputNodes) {
-        try {
-            return listener.selectReplicas(outputNodes);
-        } catch (RuntimeException exception) {
-            failSubscription(exception);
-            return outputNodes;
-        }
+        return callListener(() -> listener.selectReplicas(outputNodes), outputNodes);
+    }
+
+    @Override
+    public long getProcessedPosition() {
+        return callListener(listener::getProcessedPosition, Timestamps.END);
+    }
+
+    @Override
+    public boolean keepsLeaseAfterClose() {
+        return callListener(listener::keepsLeaseAfterClose, false);
     }
 
     @Override
@@ -55,6 +62,15 @@ final class GuardedListener implements QueryListener {
             }
         } catch (RuntimeException exception) {
             LOG.error("A listener's onFailure has thrown an exception", exception);
+        }
+    }
+
+    private <T> T callListener(Supplier<T> call, T fallback) {
+        try {
+            return call.get();
+        } catch (RuntimeException exception) {
+            failSubscription(exception);
+            return fallback;
         }
     }
 

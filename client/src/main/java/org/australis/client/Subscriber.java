@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.australis.client.subscriber.QueryEvent;
@@ -37,6 +38,11 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     /** The size of the event that the caller is processing. */
     private long currentEventBytes;
 
+    /** The end of the last stable event that {@link #next} has returned. */
+    private long returnedPosition;
+
+    private long processedPosition;
+    private @Nullable Long resumePosition;
     private long heldBytes;
     private boolean isClosedByCaller;
     private @Nullable QueryDescription query;
@@ -98,6 +104,9 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
                 throw new NoSuchElementException("the subscription has ended");
             }
             QueryEvent event = events.remove();
+            if (event instanceof QueryEvent.Stable stable) {
+                returnedPosition = stable.to();
+            }
             currentEventBytes = estimateBytes(event);
             queuedBytes -= currentEventBytes;
             resumeIfDrained();
@@ -109,7 +118,18 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     public void releaseEvent() {
         synchronized (monitor) {
             currentEventBytes = 0;
+            processedPosition = returnedPosition;
             updateHeldBytes();
+        }
+    }
+
+    /**
+     * Declares the position that the caller has stored. Retention keeps the record from there on, whatever has been read,
+     * and after {@link #close} until the lease expires.
+     */
+    public void setResumePosition(long position) {
+        synchronized (monitor) {
+            resumePosition = position;
         }
     }
 
@@ -160,6 +180,10 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     }
 
     void start(Endpoint endpoint, String queryName, RecordCursor cursor, UnaryOperator<List<String>> replicaSelector) {
+        synchronized (monitor) {
+            returnedPosition = cursor.from();
+            processedPosition = cursor.from();
+        }
         subscription.start(endpoint, queryName, cursor, new QueueingListener(replicaSelector));
     }
 
@@ -186,6 +210,20 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         @Override
         public List<String> selectReplicas(List<String> outputNodes) {
             return replicaSelector.apply(outputNodes);
+        }
+
+        @Override
+        public long getProcessedPosition() {
+            synchronized (monitor) {
+                return Objects.requireNonNullElse(resumePosition, processedPosition);
+            }
+        }
+
+        @Override
+        public boolean keepsLeaseAfterClose() {
+            synchronized (monitor) {
+                return resumePosition != null;
+            }
         }
 
         @Override

@@ -29,10 +29,12 @@ final class CheckpointWriter {
     private final DeployedQuery query;
     private final QueryPlan.StageInput step;
     private final RetentionHorizon retentionHorizon;
+    private final long startNanos;
 
     private long savedCursor;
     private long dueNanos;
     private long nextExpiryCheckNanos = Long.MIN_VALUE;
+    private boolean mayLackLeases;
     private boolean isSaving;
     private @Nullable Checkpoint unsavedCopy;
 
@@ -53,6 +55,7 @@ final class CheckpointWriter {
         retentionHorizon = new RetentionHorizon(
                 endpoint.environment().clock(), query.getEntry().retentionNanos());
         this.savedCursor = savedCursor;
+        startNanos = endpoint.monotonicNanos();
         consumerCheckpoints.recordLocalCheckpoint(store.getFragmentId(), savedCursor);
         dueNanos = endpoint.monotonicNanos() + endpoint.environment().random().nextLong(PERIOD_NANOS);
     }
@@ -84,6 +87,11 @@ final class CheckpointWriter {
         Checkpoint copy = unsavedCopy;
         unsavedCopy = null;
         return copy;
+    }
+
+    /** Trims nothing until each lease that another replica or an earlier process has granted is renewed here, or has expired. */
+    void waitForUnknownLeases() {
+        mayLackLeases = true;
     }
 
     /** Makes the next checkpoint due at once. */
@@ -172,7 +180,9 @@ final class CheckpointWriter {
         }
         return Math.min(
                 findRetentionStart(store.getOutputs().get(partition), cursor),
-                readerLeases.findOldestPosition(query.getEntry().id()));
+                mayLackLeases && endpoint.monotonicNanos() - startNanos < ReaderLeases.LEASE_NANOS
+                        ? Timestamps.BEGINNING
+                        : readerLeases.findOldestPosition(query.getEntry().id()));
     }
 
     private long findRetentionStart(Feed record, long cursor) {

@@ -8,7 +8,7 @@ import org.australis.protocol.admin.AdminMethods.RecordLease;
 
 /** The positions of the subscribers of this node's records. Retention trims nothing that one of them has yet to read. */
 final class ReaderLeases {
-    private static final long LEASE_NANOS = 60 * Timestamps.SECOND;
+    static final long LEASE_NANOS = 60 * Timestamps.SECOND;
     /** Leases are not stored, so nothing is trimmed after a start until the readers have renewed them. */
     private static final long RECOVERY_NANOS = 3 * RecordLease.RENEWAL_PERIOD_NANOS;
 

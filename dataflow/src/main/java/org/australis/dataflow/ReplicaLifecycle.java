@@ -272,6 +272,7 @@ final class ReplicaLifecycle {
                 ? loader.createFinalState(copy.cursor())
                 : state instanceof Running ? loader.loadState(copy) : loader.loadFrontier(copy);
         checkpoints.setUnsavedCopy(copiedState.isUsable() ? null : copy);
+        checkpoints.waitForUnknownLeases();
         checkpoints.requestCheckpoint();
         output.getDigest().skipTo(copy.digest());
         if (isFinished) {

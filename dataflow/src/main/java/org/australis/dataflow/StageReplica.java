@@ -69,6 +69,9 @@ final class StageReplica {
                 query,
                 id.toStep(),
                 stableState.getOutputFrontier());
+        if (checkpoint != null || query.hasEarlierReplicas(id.stage())) {
+            checkpoints.waitForUnknownLeases();
+        }
         lifecycle = new ReplicaLifecycle(
                 services,
                 (program, state) -> runtime.createRun(program, state, new RunOutput()),

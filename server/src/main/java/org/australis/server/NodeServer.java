@@ -113,6 +113,10 @@ public final class NodeServer implements AutoCloseable {
         return process;
     }
 
+    AustralisClient getClient() {
+        return client;
+    }
+
     Endpoint getEndpoint() {
         return endpoint;
     }

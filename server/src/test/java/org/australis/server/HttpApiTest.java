@@ -136,6 +136,17 @@ class HttpApiTest {
     }
 
     @Test
+    void renewsAndReleasesALease() throws Exception {
+        createTableAndQuery("leased");
+        String path = "/v1/queries/leased_bright/lease?reader_id=7&from=";
+
+        assertThat(post(path + "2027-01-01", "").statusCode()).isEqualTo(200);
+        assertThat(post(path + "end", "").statusCode()).isEqualTo(200);
+        assertThat(post(path + "2027-01-01@999999999999999", "").body()).contains("has first_id");
+        assertThat(post(path.replace("7", "x") + "end", "").body()).contains("'reader_id'");
+    }
+
+    @Test
     void refusesToResumeAtOrAfterUntil() throws Exception {
         createTableAndQuery("finished");
         post("/v1/tables/finished/segments", FIRST_SEGMENT);

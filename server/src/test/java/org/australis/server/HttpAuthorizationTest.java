@@ -38,6 +38,7 @@ class HttpAuthorizationTest extends AuthorizationFixture {
             Map.entry("POST /v1/tables/([^/]+)/segments", "admin ingest"),
             Map.entry("POST /v1/tables/([^/]+)/rows", "admin"),
             Map.entry("GET /v1/queries/([^/]+)/events", "admin read"),
+            Map.entry("POST /v1/queries/([^/]+)/lease", "admin read"),
             Map.entry("GET /v1/queries/([^/]+)/status", "admin read ingest"),
             Map.entry("GET /v1/status", "admin read ingest"),
             Map.entry("GET /metrics", "admin read"),
@@ -107,6 +108,7 @@ class HttpAuthorizationTest extends AuthorizationFixture {
             String[] request = route.getKey()
                     .replace("([^/]+)", "absent")
                     .replace(CONSOLE_FILE, "")
+                    .replace("/lease", "/lease?reader_id=1&from=end")
                     .split(" ", 2);
             for (Map.Entry<String, String> token : tokens.entrySet()) {
                 var status = assertThat(sendRequest(request[0], getNode().getUrl() + request[1], token.getValue(), "")

@@ -24,6 +24,8 @@ class QueryIdentityTest {
         script.commitSegment(1, 10, 20);
         putQuery(script, "amount WITHIN 0.5");
         script.commitSegment(1, 20, 60);
+        // A reader of the old versions may renew its lease for 60 s.
+        script.world.runFor(60 * SECOND);
         script.world.runUntil(
                 () -> script.cluster.getCatalog().list(QueryEntry.KIND).size() == 1, 30 * SECOND);
         script.restartNodes();

@@ -105,7 +105,8 @@ class QueryReplacementTest {
         script.commitSegment(1, 0, 10, new Reading(5, 1));
         script.cluster.executeSql("CREATE OR REPLACE QUERY sums WITH (retention = '20s') AS " + NEGATED_SUMS);
         script.commitSegment(1, 10, 50, new Reading(45, 2));
-        script.world.runFor(15 * SECOND);
+        // A reader of the old version may renew its lease for 60 s.
+        script.world.runFor((60 + 15) * SECOND);
 
         assertThat(script.cluster.getCatalog().list(QueryEntry.KIND)).hasSize(1);
         assertThat(readRecord(script, BEGINNING, 50)).containsExactly("[-2.0]");

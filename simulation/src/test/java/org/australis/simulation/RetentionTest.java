@@ -130,6 +130,8 @@ class RetentionTest {
             getNode(simulation, replica).restart();
             simulation.runFor(15 * SECOND);
         }
+        // A replica that has lost its leases trims again once they would have expired.
+        simulation.runFor(60 * SECOND);
         long now = simulation.getEventTime();
         RecordReader retained = new RecordReader(simulation, query.name(), Timestamps.BEGINNING);
         RecordReader expired = new RecordReader(simulation, query.name(), creationTime);

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.Collections;
+import java.util.List;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.QueryListener;
+import org.australis.client.subscriber.QuerySubscription;
+import org.australis.core.AustralisException;
+import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +39,57 @@ class SlowReaderRetentionTest {
         assertThat(reader.getStableRows()).hasSize(nextSecond);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void successorResumesAtTheProcessedPosition(boolean isCrashed) {
+        QuerySubscription subscription = subscribeWithoutProcessing("consumer");
+        sendSeconds(90);
+        if (isCrashed) {
+            script.world.getProcess("consumer").crash();
+        } else {
+            subscription.close();
+        }
+        sendSeconds(40);
+
+        assertWholeRecordIsRetained();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newOrRestartedReplicasKeepTheLeaseOfACrashedConsumer(boolean isRestarted) {
+        subscribeWithoutProcessing("consumer");
+        sendSeconds(40);
+        script.world.getProcess("consumer").crash();
+        List<String> replicas = script.cluster.listReplicas("q", -1);
+        for (String node : replicas) {
+            if (isRestarted) {
+                script.world.getProcess(node).crash();
+                script.world.getProcess(node).restart();
+            } else {
+                script.cluster.await(script.cluster.getAdmin().setNodeState(node, NodeState.DRAINING));
+            }
+        }
+        sendSeconds(55);
+
+        assertThat(Collections.disjoint(script.cluster.listReplicas("q", -1), replicas))
+                .isEqualTo(!isRestarted);
+        assertWholeRecordIsRetained();
+    }
+
+    @Test
+    void expiredStartIsRefusedBeforeAnyEvent() {
+        sendSeconds(40);
+        RecordReader expiredReader = script.subscribe("q", SECOND);
+        for (int index = 0; index < 100; index++) {
+            script.sendSecond(1, nextSecond++);
+            script.world.runFor(SECOND / 100);
+        }
+
+        assertThat(expiredReader.getFailure()).contains("is retained from");
+        assertThat(expiredReader.getTentativeEventCount()).isZero();
+        assertThat(expiredReader.listStates()).isEmpty();
+    }
+
     @Test
     void leaseOfACrashedSubscriberExpires() {
         sendSeconds(5);
@@ -56,6 +114,34 @@ class SlowReaderRetentionTest {
         script.waitUntilStable(resumedReader, nextSecond);
 
         assertThat(resumedReader.getStableRows()).hasSize(nextSecond);
+    }
+
+    private QuerySubscription subscribeWithoutProcessing(String processName) {
+        return new QuerySubscription(script.cluster.createClient(processName, "r1"), "q", 0, new QueryListener() {
+            @Override
+            public void onEvent(QueryEvent event) {}
+
+            @Override
+            public long getProcessedPosition() {
+                return 0;
+            }
+
+            @Override
+            public boolean keepsLeaseAfterClose() {
+                return true;
+            }
+
+            @Override
+            public void onFailure(AustralisException error) {
+                script.world.fail(error);
+            }
+        });
+    }
+
+    private void assertWholeRecordIsRetained() {
+        RecordReader successor = script.subscribe("q", 0);
+        script.waitUntilStable(successor, nextSecond);
+        assertThat(successor.getStableRows()).hasSize(nextSecond);
     }
 
     private void sendSeconds(int count) {

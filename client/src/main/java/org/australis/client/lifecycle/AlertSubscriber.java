@@ -39,6 +39,7 @@ public final class AlertSubscriber implements AutoCloseable {
             }
             long firstId = storedQuery == null ? RecordCursor.ANY_QUERY : storedQuery.firstId();
             subscriber = client.subscribe(query, new RecordCursor(firstId, store.getStableFrontier(), options.until()));
+            updateResumePosition();
         } catch (RuntimeException exception) {
             store.close();
             throw exception;
@@ -65,6 +66,7 @@ public final class AlertSubscriber implements AutoCloseable {
                         .withOverrides(options.withdrawalDelayNanos(), options.idRetentionNanos());
                 store.setIdRetention(timing.idRetentionNanos());
                 store.applyEvent(event, isLast ? 0 : timing.withdrawalDelayNanos());
+                updateResumePosition();
                 changes = store.listPendingChanges();
             }
         }
@@ -124,6 +126,12 @@ public final class AlertSubscriber implements AutoCloseable {
                 }
             }
             throw error;
+        }
+    }
+
+    private void updateResumePosition() {
+        if (options.stateFile() != null) {
+            subscriber.setResumePosition(store.getStableFrontier());
         }
     }
 

@@ -135,7 +135,7 @@ final class EventSequencer {
      *
      * @param statusListener runs before a tentative event, when the state and the missing input include it
      */
-    boolean deliverNext(Runnable statusListener) {
+    boolean deliverNext(boolean allowsTentative, Runnable statusListener) {
         timeline.advanceClock(clock.monotonicNanos());
         pendingSpans.remove(Timestamps.BEGINNING, feed.getStableFrontier());
         pacer.recordProgress(clock.monotonicNanos(), stableFrontier, feed.getStableFrontier(), feed.getLiveFrontier());
@@ -144,7 +144,7 @@ final class EventSequencer {
             return tryDeliverTentative(live, statusListener);
         }
         Span pending = pendingSpans.findLast();
-        if (pending != null && isLate()) {
+        if (pending != null && allowsTentative && isLate()) {
             return tryDeliverTentative(selectLivePart(pending), statusListener);
         }
         if (stableFrontier < feed.getStableFrontier()) {

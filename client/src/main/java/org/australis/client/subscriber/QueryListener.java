@@ -2,6 +2,7 @@ package org.australis.client.subscriber;
 
 import java.util.List;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Label;
 import org.australis.protocol.admin.AdminMethods;
 
@@ -21,6 +22,16 @@ public interface QueryListener {
     /** Returns those of the nodes with a replica of the output from which to read. */
     default List<String> selectReplicas(List<String> outputNodes) {
         return outputNodes;
+    }
+
+    /** Returns the time from which retention must keep the record, if the consumer has not processed all delivered events. */
+    default long getProcessedPosition() {
+        return Timestamps.END;
+    }
+
+    /** Returns whether another subscription may resume at the position, so that its lease must outlast this one. */
+    default boolean keepsLeaseAfterClose() {
+        return false;
     }
 
     /** The subscription has ended for a reason that a retry cannot fix, such as an unknown or failed query. */

@@ -66,6 +66,7 @@ public final class QuerySubscription {
     private long lastEventNanos;
     private long nextDescribeNanos;
     private boolean hasDeliveredStable;
+    private boolean hasDeliveredSpan;
     private boolean isPauseRequested;
 
     /** By the owner, or until there is memory for the next event. */
@@ -118,15 +119,23 @@ public final class QuerySubscription {
     }
 
     public void close() {
+        closeSubscription(true);
+    }
+
+    private void closeSubscription(boolean canResume) {
         if (closed) {
             return;
         }
         closed = true;
         pollTimer.cancel();
-        leases.releaseLeases();
+        leases.sendFinalLeases(canResume && listener.keepsLeaseAfterClose() ? getLeasePosition() : Timestamps.END);
         disconnect();
         // A listener may close the subscription while segments of the feed are being delivered.
         endpoint.scheduler().execute(this::deleteFeed);
+    }
+
+    private long getLeasePosition() {
+        return Math.min(sequencer == null ? from : sequencer.getStableFrontier(), listener.getProcessedPosition());
     }
 
     private void describeQuery() {
@@ -346,7 +355,7 @@ public final class QuerySubscription {
         }
         long now = endpoint.monotonicNanos();
         if (versions != null && sequencer != null) {
-            leases.renewIfDue(versions, sequencer.getStableFrontier());
+            leases.renewIfDue(versions, this::getLeasePosition);
         }
         paused = paused && (isPauseRequested || !memory.hasCapacityFor(Long.MAX_VALUE));
         if (paused) {
@@ -488,7 +497,7 @@ public final class QuerySubscription {
         boolean hasMore = current != null;
         while (current != null && hasMore && !paused && !closed) {
             try {
-                hasMore = current.deliverNext(this::deliverStatusChange);
+                hasMore = current.deliverNext(!isStartUnconfirmed(), this::deliverStatusChange);
             } catch (AustralisException | UncheckedIOException exception) {
                 fail(new AustralisException(
                         AustralisException.Code.INTERNAL,
@@ -503,6 +512,18 @@ public final class QuerySubscription {
         }
     }
 
+    /** Returns whether the replicas may yet refuse the start as expired. No stable event would then follow a tentative one. */
+    private boolean isStartUnconfirmed() {
+        return !hasDeliveredSpan
+                && query != null
+                && receiver != null
+                && leases.mayHaveRetention(query.id())
+                && (receiver.isConnecting()
+                        || receiver.hasStableBacklog()
+                        || Objects.requireNonNull(sequencer).getStableFrontier()
+                                < Objects.requireNonNull(feed).getStableFrontier());
+    }
+
     /** Returns whether the segments may be decoded now, and otherwise pauses until there is memory. */
     private boolean requestMemory(List<Segment> segments, AdminMethods.QueryDescription description) {
         long rowBytes = Long.BYTES * (description.schema().size() + 1L);
@@ -514,6 +535,10 @@ public final class QuerySubscription {
     }
 
     private void deliverStatusChange() {
+        // The first event decides the status code of an HTTP response.
+        if (isStartUnconfirmed() && endpoint.monotonicNanos() - lastEventNanos <= KEEPALIVE_NANOS) {
+            return;
+        }
         if (sequencer != null && query != null) {
             long originNanos = sequencer.findDeliveredOrigin();
             stallDetector.recordDeliveredOrigin(originNanos);
@@ -531,6 +556,7 @@ public final class QuerySubscription {
     private void deliver(QueryEvent event) {
         if (!closed) {
             hasDeliveredStable |= event instanceof QueryEvent.Stable;
+            hasDeliveredSpan |= !(event instanceof QueryEvent.Status);
             lastEventNanos = endpoint.monotonicNanos();
             listener.onEvent(event);
         }
@@ -538,7 +564,8 @@ public final class QuerySubscription {
 
     private void fail(AustralisException error) {
         if (!closed) {
-            close();
+            // A position that the cluster refuses would hold the record for as long as a supervisor repeats it.
+            closeSubscription(error.code() == AustralisException.Code.INTERNAL);
             listener.onFailure(error);
         }
     }

@@ -3,6 +3,9 @@ package org.australis.client.subscriber;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
@@ -13,8 +16,8 @@ import org.australis.transport.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the replicas of a record how far a subscription has read, also while it is paused and has no session to them. */
-final class RecordLeaseRenewer {
+/** Tells the replicas of a record how far a subscription's consumer has read, also while it is paused and has no session to them. */
+public final class RecordLeaseRenewer {
     private static final Logger LOG = LoggerFactory.getLogger(RecordLeaseRenewer.class);
 
     private final Endpoint endpoint;
@@ -28,38 +31,73 @@ final class RecordLeaseRenewer {
         this.readerId = readerId;
     }
 
-    /** The later versions are leased too, since their retention deletes the earlier ones. */
-    void renewIfDue(QueryVersions versions, long position) {
+    /**
+     * Renews the lease of a reader that has no subscription in this process, or releases it if {@code cursor} is at
+     * {@code Timestamps.END}. The future fails with UNAVAILABLE if no replica answers.
+     */
+    public static CompletableFuture<Void> renewOnce(
+            Endpoint endpoint, long readerId, QueryVersions versions, RecordCursor cursor) {
+        QueryDescription latest = versions.versions().getLast();
+        if (cursor.firstId() != RecordCursor.ANY_QUERY && cursor.firstId() != latest.firstId()) {
+            throw new AustralisException(
+                    versions.mayBeStale() ? AustralisException.Code.UNAVAILABLE : AustralisException.Code.CONFLICT,
+                    "query " + latest.name() + " has first_id " + latest.firstId() + ", not " + cursor.firstId());
+        }
+        RecordLeaseRenewer renewer = new RecordLeaseRenewer(endpoint, readerId);
+        renewer.selectVersions(versions, cursor.from());
+        return Futures.collectAll(renewer.sendLeases(cursor.from())).thenAccept(outcomes -> {
+            if (!outcomes.contains(true)) {
+                throw new AustralisException(
+                        AustralisException.Code.UNAVAILABLE, "no replica of query " + latest.name() + " answers");
+            }
+        });
+    }
+
+    void renewIfDue(QueryVersions versions, LongSupplier positionSupplier) {
         if (endpoint.monotonicNanos() >= nextRenewalNanos) {
             nextRenewalNanos = endpoint.monotonicNanos() + RecordLease.RENEWAL_PERIOD_NANOS;
-            leasedVersions = versions.versions().stream()
-                    .filter(version -> versions.findSpan(version).to() > position)
-                    .toList();
+            long position = positionSupplier.getAsLong();
+            selectVersions(versions, position);
             sendLeases(position);
         }
     }
 
-    void releaseLeases() {
-        sendLeases(Timestamps.END);
+    /** Leaves the leases at {@code position} until they expire, or releases them if it is {@code Timestamps.END}. */
+    void sendFinalLeases(long position) {
+        sendLeases(position);
     }
 
-    private void sendLeases(long position) {
-        for (QueryDescription version : leasedVersions) {
-            if (!idsWithoutRetention.contains(version.id())) {
-                version.outputNodes()
-                        .forEach(node -> sendLease(node, new RecordLease(version.id(), readerId, position)));
-            }
-        }
+    boolean mayHaveRetention(long queryId) {
+        return !idsWithoutRetention.contains(queryId);
     }
 
-    private void sendLease(String node, RecordLease lease) {
-        Futures.addCallbacks(
-                endpoint.rpc().call(node, AdminMethods.LEASE_RECORD, lease, RecordLease.RENEWAL_PERIOD_NANOS),
-                hasRetention -> {
-                    if (!hasRetention) {
+    /** The later versions are leased too, since their retention deletes the earlier ones. */
+    private void selectVersions(QueryVersions versions, long position) {
+        leasedVersions = versions.versions().stream()
+                .filter(version ->
+                        position == Timestamps.END || versions.findSpan(version).to() > position)
+                .toList();
+    }
+
+    /** Each future tells whether a replica has answered. */
+    private List<CompletableFuture<Boolean>> sendLeases(long position) {
+        return leasedVersions.stream()
+                .filter(version -> mayHaveRetention(version.id()))
+                .flatMap(version -> version.outputNodes().stream()
+                        .map(node -> sendLease(node, new RecordLease(version.id(), readerId, position))))
+                .toList();
+    }
+
+    private CompletableFuture<Boolean> sendLease(String node, RecordLease lease) {
+        return endpoint.rpc()
+                .call(node, AdminMethods.LEASE_RECORD, lease, RecordLease.RENEWAL_PERIOD_NANOS)
+                .handle((hasRetention, error) -> {
+                    if (error != null) {
+                        LOG.debug("Cannot renew {} at {}: {}", lease, node, error.getMessage());
+                    } else if (!hasRetention) {
                         idsWithoutRetention.add(lease.queryId());
                     }
-                },
-                error -> LOG.debug("Cannot renew {} at {}: {}", lease, node, error.getMessage()));
+                    return error == null;
+                });
     }
 }

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.australis.client.AustralisClient;
@@ -47,6 +48,9 @@ public final class KafkaPublisher {
 
     private long committedRecordCount;
 
+    /** It stays open during an outage of Kafka, since its lease holds the record from the committed position on. */
+    private @Nullable Subscriber latestSubscriber;
+
     public KafkaPublisher(AustralisClient client, KafkaOutput output, Consumer<String> messages) {
         this.client = client;
         this.output = output;
@@ -57,9 +61,18 @@ public final class KafkaPublisher {
 
     /** Returns when the query's output has ended. After an outage of Kafka it recovers as it would after a crash. */
     public void publishOutput() throws InterruptedException {
+        try {
+            publishWithRetries();
+        } finally {
+            replaceSubscriber(null);
+        }
+    }
+
+    private void publishWithRetries() throws InterruptedException {
         while (true) {
-            KafkaProducer<byte[], byte[]> producer = output.settings().createProducer(output.transactionalId());
+            KafkaProducer<byte[], byte[]> producer = null;
             try {
+                producer = output.settings().createProducer(output.transactionalId());
                 producer.initTransactions();
                 hasConnected = true;
                 List<byte[]> state = stateTopic.loadState();
@@ -82,7 +95,9 @@ public final class KafkaPublisher {
                 messages.accept("Kafka: " + exception.getMessage() + "; retrying");
             } finally {
                 transactionNanos = null;
-                producer.close(Duration.ZERO);
+                if (producer != null) {
+                    producer.close(Duration.ZERO);
+                }
             }
             Thread.sleep(RETRY_DELAY);
         }
@@ -134,21 +149,30 @@ public final class KafkaPublisher {
         }
         messages.accept(
                 "publishing from " + Timestamps.format(encoder.getResumeTime()) + " to topic '" + output.topic() + "'");
-        try (Subscriber subscriber = client.subscribe(
-                output.query(), new RecordCursor(stateTopic.getFirstId(), encoder.getResumeTime(), Timestamps.END))) {
-            long startTime = encoder.getResumeTime();
-            long commitNanos = System.nanoTime();
-            while (subscriber.hasNext()) {
-                List<EventEncoder.Message> records = encodeQueuedEvents(subscriber, encoder);
-                hasAdvanced |= !records.isEmpty() || encoder.getResumeTime() > startTime;
-                if (!records.isEmpty()
-                        || encoder.getResumeTime() == Timestamps.END
-                        || (hasAdvanced && System.nanoTime() - commitNanos >= IDLE_COMMIT_INTERVAL_NANOS)) {
-                    commitRecords(producer, records, encoder.saveState(), false);
-                    commitNanos = System.nanoTime();
-                }
+        long startTime = encoder.getResumeTime();
+        Subscriber subscriber =
+                client.subscribe(output.query(), new RecordCursor(stateTopic.getFirstId(), startTime, Timestamps.END));
+        subscriber.setResumePosition(startTime);
+        replaceSubscriber(subscriber);
+        long commitNanos = System.nanoTime();
+        while (subscriber.hasNext()) {
+            List<EventEncoder.Message> records = encodeQueuedEvents(subscriber, encoder);
+            hasAdvanced |= !records.isEmpty() || encoder.getResumeTime() > startTime;
+            if (!records.isEmpty()
+                    || encoder.getResumeTime() == Timestamps.END
+                    || (hasAdvanced && System.nanoTime() - commitNanos >= IDLE_COMMIT_INTERVAL_NANOS)) {
+                commitRecords(producer, records, encoder.saveState(), false);
+                subscriber.setResumePosition(encoder.getResumeTime());
+                commitNanos = System.nanoTime();
             }
         }
+    }
+
+    private void replaceSubscriber(@Nullable Subscriber subscriber) {
+        if (latestSubscriber != null) {
+            latestSubscriber.close();
+        }
+        latestSubscriber = subscriber;
     }
 
     private List<EventEncoder.Message> encodeQueuedEvents(Subscriber subscriber, EventEncoder encoder) {
@@ -207,15 +231,19 @@ public final class KafkaPublisher {
             return ageMillis >= transaction.transactionTimeoutMs()
                     && (transaction.state() == TransactionState.PREPARE_ABORT
                             || transaction.state() == TransactionState.COMPLETE_ABORT);
-        } catch (ExecutionException exception) {
+        } catch (ExecutionException | KafkaException exception) {
             return isTransient(exception);
         }
     }
 
-    /** Being fenced is not transient: two publishers that retried would fence each other forever. */
+    /**
+     * Being fenced is not transient: two publishers that retried would fence each other forever. Once the settings have
+     * worked, a {@code ConfigException} means that no broker's name resolves.
+     */
     private static boolean isTransient(Throwable error) {
         return error instanceof RetriableException
                 || error instanceof TopicExistsException
+                || error instanceof ConfigException
                 || (error.getCause() != null && isTransient(error.getCause()));
     }
 }

@@ -263,6 +263,11 @@ public final class FeedReceiver {
         inputOriginNanos = Math.max(inputOriginNanos, originNanos);
     }
 
+    /** Returns whether no replica answers, but the first answer of one may still be on its way. */
+    public boolean isConnecting() {
+        return !hasResponsiveReplica() && upstreams.stream().anyMatch(Upstream::isConnecting);
+    }
+
     public boolean hasResponsiveReplica() {
         return upstreams.stream().anyMatch(Upstream::isResponsive);
     }

@@ -68,6 +68,12 @@ public final class DeployedQuery {
         return catalog;
     }
 
+    /** Returns whether this version has a predecessor, or {@code stage} may have been assigned to other nodes. */
+    public boolean hasEarlierReplicas(int stage) {
+        List<String> formerNodes = entry.stages().get(stage).formerNodes();
+        return !entry.span().predecessor().isEmpty() || formerNodes == null || !formerNodes.isEmpty();
+    }
+
     public QueryEntry getEntry() {
         return entry;
     }

@@ -110,6 +110,12 @@ public final class ApiRouter implements HttpHandler {
                         Permission.READ,
                         Set.of("from", "until", "alert_timing"),
                         events::streamEvents),
+                new Route(
+                        "POST",
+                        "/v1/queries/([^/]+)/lease",
+                        Permission.READ,
+                        Set.of("reader_id", "from"),
+                        events::renewLease),
                 new Route("GET", "/v1/queries/([^/]+)/status", Permission.STATUS, Set.of(), this::sendStatus),
                 new Route("GET", "/v1/status", Permission.STATUS, Set.of(), this::sendStatus),
                 new Route(

@@ -32,6 +32,13 @@ final class EventCursors {
                 : parsePosition("parameter 'from'", from.getLast(), end);
     }
 
+    /** The position {@code end} releases a lease. */
+    static RecordCursor parseLeasePosition(String text) {
+        return text.equals(Timestamps.format(Timestamps.END))
+                ? new RecordCursor(Timestamps.END)
+                : parsePosition("parameter 'from'", text, Timestamps.END);
+    }
+
     private static RecordCursor parsePosition(String origin, String text, long until) {
         int separatorIndex = text.indexOf('@');
         if (separatorIndex < 0) {

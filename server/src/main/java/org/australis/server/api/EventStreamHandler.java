@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
@@ -46,14 +48,33 @@ final class EventStreamHandler {
         }
     }
 
+    /** Only the client knows its position, since sockets and proxies buffer the events that this node has written. */
+    void renewLease(HttpExchange exchange, String query) {
+        String readerId = getRequiredParameter(exchange, "reader_id");
+        if (!readerId.matches("[0-9]{1,18}")) {
+            throw AustralisException.invalid("parameter 'reader_id': expected a random number of at most 18 digits");
+        }
+        client.leaseRecord(
+                query,
+                Long.parseLong(readerId),
+                EventCursors.parseLeasePosition(getRequiredParameter(exchange, "from")));
+        exchange.respondWithJson(Map.of("status", "ok"));
+    }
+
+    private static String getRequiredParameter(HttpExchange exchange, String name) {
+        List<String> values = exchange.getParameters().getOrDefault(name, List.of());
+        if (values.isEmpty()) {
+            throw AustralisException.invalid("parameter '" + name + "' is required");
+        }
+        return values.getLast();
+    }
+
     private void serveSubscription(HttpExchange exchange, String query) {
         boolean isSse = exchange.getHeader("Accept").contains(SSE_TYPE);
         RecordCursor cursor = EventCursors.parseCursor(exchange);
         try (Subscriber subscriber = client.subscribe(query, cursor)) {
             // The first event is awaited before the headers are sent, so that an unknown query gets a 404.
-            if (!subscriber.hasNext()) {
-                throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping");
-            }
+            waitForEvent(subscriber);
             SpoolingStream body = new SpoolingStream(
                     exchange.openResponseStream(isSse ? SSE_TYPE : JSON_LINES_TYPE), subscriber::isDelayingOthers);
             try (body;
@@ -70,6 +91,20 @@ final class EventStreamHandler {
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Throws UNAVAILABLE if this node cannot continue, as with a full disk, since another node can. */
+    private static void waitForEvent(Subscriber subscriber) {
+        try {
+            if (!subscriber.hasNext()) {
+                throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping");
+            }
+        } catch (AustralisException error) {
+            throw error.code() == AustralisException.Code.INTERNAL
+                    ? new AustralisException(
+                            AustralisException.Code.UNAVAILABLE, String.valueOf(error.getMessage()), error)
+                    : error;
         }
     }
 
@@ -96,7 +131,8 @@ final class EventStreamHandler {
         String suffix = isSse ? "\n\n" : "\n";
         AlertTiming writtenTiming = null;
         try {
-            while (subscriber.hasNext()) {
+            while (true) {
+                waitForEvent(subscriber);
                 QueryEvent event = subscriber.next();
                 if (includesAlertTiming
                         && event instanceof QueryEvent.Stable
