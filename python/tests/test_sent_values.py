@@ -252,7 +252,7 @@ def test_time_without_a_certain_instant_is_refused(client: Client) -> None:
     writer = create_table(client, "uncertain_times", "id BIGINT")
     leap_second = Time(["2016-12-31T23:59:60.5"])
     for value in ("today", pd.Period("2027-01-01"), leap_second[0], "2027-01-01T00:00:00.0000000001"):
-        with pytest.raises(AustralisError, match="expected|leap second"):
+        with pytest.raises(AustralisError, match=r"expected|leap second"):
             writer.send_rows([{"ts": value}])
     with pytest.raises(AustralisError, match="leap second"):
         writer.send_rows(Table({"ts": leap_second}))

@@ -60,7 +60,7 @@ def test_shared_cases_hold_with_and_without_restarts(name: str, tmp_path: Path) 
 
 
 def test_decimal_precision_of_the_program_changes_no_result() -> None:
-    rows = {"a": [1, 1000, 10, 1, 0, 1], "b": [1, 1000, 15.04, 1, 0, 1]}
+    rows: dict[str, list[Any]] = {"a": [1, 1000, 10, 1, 0, 1], "b": [1, 1000, 15.04, 1, 0, 1]}
     with localcontext(prec=2), closing(AlertStore(None, QUERY, 0)) as store:
         assert apply_event(store, "tentative 0 10 a b", rows) == ["new a a", "new b b"]
         assert parse_interval("PT1M1.234S").value == 61_234_000_000
