@@ -94,6 +94,14 @@ def test_psql_selects_and_lists(postgres_url: str, command: str, expected_line: 
     assert expected_line in run_psql(postgres_url, command).splitlines()
 
 
+def test_time_zone_of_the_environment_is_refused(postgres_url: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PGTZ", "Australia/Perth")
+    with pytest.raises(psycopg.OperationalError, match="timezone is always UTC"):
+        psycopg.connect(postgres_url)
+    monkeypatch.setenv("PGTZ", "UTC")
+    assert run_psql(postgres_url, "SELECT 1") == "1\n"
+
+
 def test_psql_subscribes(postgres_url: str) -> None:
     lines = run_psql(postgres_url, "COPY (SUBSCRIBE bright_flares UNTIL '2020-01-01 00:00:10') TO STDOUT").splitlines()
     assert [row["values"]["snr"] for line in lines for row in json.loads(line).get("rows", [])] == [8, 9]

@@ -59,6 +59,33 @@ class PostgresFuzzTest {
         }
     }
 
+    @Test
+    void dataAfterARefusedCopyIsDropped(@TempDir Path path) throws IOException {
+        try (TestCluster cluster = new TestCluster(path, 1)) {
+            URI address = URI.create(cluster.getNode("n0").getUrl());
+            try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+                for (byte[] message : List.of(
+                        encodeMessage("", 3 << 16, "user", "australis", ""),
+                        encodeMessage("p", cluster.getDirectory().readToken()))) {
+                    socket.getOutputStream().write(message);
+                }
+                DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+                readUntilReady(input);
+                for (byte[] message : List.of(
+                        encodeMessage("Q", "COPY t FROM STDIN"),
+                        encodeMessage("d", "1"),
+                        encodeMessage("c"),
+                        encodeMessage("Q", "SELECT 1"),
+                        encodeMessage("S"))) {
+                    socket.getOutputStream().write(message);
+                }
+                readUntilReady(input);
+                readUntilReady(input);
+                assertThat(countsByAnswer).containsKeys("42000", "D").doesNotContainKey("08P01");
+            }
+        }
+    }
+
     private void runConversation(Socket socket, String token) throws IOException {
         List<byte[]> messages = new ArrayList<>(List.of(
                 encodeMessage("", 3 << 16, "user", "australis", "_pq_.option", "1", ""),

@@ -3,6 +3,7 @@ package org.australis.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -21,8 +22,10 @@ import org.australis.protocol.security.Role;
 import org.australis.runtime.security.SecretFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** Uses the PostgreSQL JDBC driver. The Python client's tests use psql and psycopg. */
 class PostgresProtocolTest extends SelectFixture {
@@ -168,14 +171,142 @@ class PostgresProtocolTest extends SelectFixture {
                 Statement statement = connection.createStatement()) {
             connection.setAutoCommit(false);
             statement.execute("CREATE VIEW kept AS SELECT snr FROM bright");
-            connection.rollback();
-            assertThat(connection.getWarnings().getMessage()).contains("ROLLBACK has undone none");
+            statement.execute("SAVEPOINT later; ROLLBACK WORK TO SAVEPOINT later");
+            assertThatThrownBy(connection::rollback).hasMessageContaining("ROLLBACK has undone none");
             assertThat(readColumn(
                             statement.executeQuery(
                                     "SELECT DISTINCT round((snr / 8)::numeric, 2)::float AS x FROM kept"),
                             "x"))
                     .containsExactly("12.38");
             statement.execute("DROP VIEW kept");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "==>", quoteCharacter = '"', textBlock = """
+        "" ==> BEGIN READ ONLY
+        "" ==> START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY; COMMIT AND CHAIN
+        "" ==> BEGIN; SET TRANSACTION READ ONLY
+        "" ==> SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY
+        "" ==> SET default_transaction_read_only = on; BEGIN
+        options=-c%20default_transaction_read_only%3Don ==> RESET ALL
+        """)
+    void readOnlyTransactionRefusesChanges(String option, String script) throws SQLException {
+        try (Connection connection = connect(option);
+                Statement statement = connection.createStatement()) {
+            statement.execute(script);
+            assertSqlState(() -> statement.execute("CREATE VIEW refused AS SELECT * FROM bright"), "25006");
+            assertThat(readColumn(statement.executeQuery("SHOW transaction_read_only"), "transaction_read_only"))
+                    .containsExactly("on");
+            statement.execute("ROLLBACK; BEGIN READ WRITE; CREATE VIEW accepted"
+                    + Integer.toHexString(script.hashCode()) + " AS SELECT * FROM bright; COMMIT");
+        }
+    }
+
+    @Test
+    void refusesSettingsThatItCannotHonor() throws SQLException {
+        assertSqlState(() -> connect("options=-c%20TimeZone%3DAustralia/Perth"), "0A000");
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement()) {
+            assertSqlState(() -> statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ"), "0A000");
+            assertSqlState(() -> connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE), "0A000");
+            connection.setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "==>", quoteCharacter = '"', textBlock = """
+        name ~~ 'J05' || '%' FROM (VALUES ('J0534')) t (name) ==> t
+        'a_b' LIKE 'a\\_b' AND 'axb' NOT LIKE 'a' || LOWER('\\_B')::text ==> t
+        'a_b' OPERATOR(pg_catalog.!~~) CASE WHEN 'x' LIKE E'\\\\x' THEN 'a\\_b' END ==> f
+        'a\\b' LIKE ('a\\b') ESCAPE '' ==> t
+        extract(epoch from '2020-01-01 00:00:00.25'::timestamptz) ==> 1577836800.250000
+        floor(extract(epoch from TIMESTAMP '2020-01-01 00:00:00.75') / 0.5) * 0.5 ==> 1577836800.5
+        """)
+    void patternsAndEpochsHaveTheMeaningOfPostgres(String selectList, String expectedValue) throws SQLException {
+        try (Connection connection = connect("");
+                ResultSet result = connection.createStatement().executeQuery("SELECT " + selectList)) {
+            assertThat(result.next()).isTrue();
+            assertThat(result.getString(1)).isEqualTo(expectedValue);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void preparedStatementFollowsChangedColumns(int prepareThreshold) throws SQLException {
+        String view = "changing" + (prepareThreshold + 1);
+        try (Connection connection = connect("prepareThreshold=" + prepareThreshold);
+                PreparedStatement select = connection.prepareStatement("SELECT * FROM " + view + " LIMIT 1")) {
+            for (String columns : List.of(
+                    "CAST(7 AS BIGINT) AS ra, 1e0 AS decl", "7e0 AS ra, 1e0 AS decl", "1e0 AS decl, 7e0 AS ra")) {
+                admin.executeSql("DROP VIEW IF EXISTS " + view + "; CREATE VIEW " + view + " AS SELECT " + columns
+                        + " FROM bright");
+                for (int execution = 0; execution < 3; execution++) {
+                    ResultSet result = select.executeQuery();
+                    assertThat(result.next()).isTrue();
+                    assertThat(result.getDouble("ra")).as(columns).isEqualTo(7);
+                }
+            }
+        }
+    }
+
+    @Test
+    void preparedStatementFollowsTheTypeOfANumericParameter() throws SQLException {
+        try (Connection connection = connect("prepareThreshold=1");
+                PreparedStatement select = connection.prepareStatement("SELECT 2 * ?")) {
+            for (double factor : new double[] {0.1, 0.1, 0.1, 0.5, 0.5, 0.1}) {
+                select.setBigDecimal(1, new BigDecimal(factor));
+                ResultSet result = select.executeQuery();
+                assertThat(result.next()).isTrue();
+                assertThat(result.getDouble(1)).isEqualTo(2 * factor);
+            }
+        }
+    }
+
+    @Test
+    void cancellationOfAnIdleSessionHasNoEffect() throws SQLException {
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement()) {
+            // It returns when the node has closed the connection of the request.
+            connection.unwrap(PGConnection.class).cancelQuery();
+            assertThat(readColumn(statement.executeQuery("SELECT 1 AS n"), "n")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void copySendsEachEventAsOneRow() throws Exception {
+        admin.executeSql(
+                "CREATE QUERY padded WITH (start = 'earliest') AS SELECT REPEAT(label, 10000) AS padding FROM detections WHERE label = 'row 1234'");
+        try (Connection connection = connect("")) {
+            CopyOut copy = connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SUBSCRIBE padded UNTIL '2020-01-01 00:00:02') TO STDOUT");
+            int rowCount = 0;
+            for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+                assertThat(line).endsWith('\n');
+                JsonNode event = Json.MAPPER.readTree(line);
+                rowCount += event.get("type").asText().equals("stable")
+                        ? event.get("rows").size()
+                        : 0;
+            }
+            assertThat(rowCount).isEqualTo(3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, -1})
+    void largeRowHasItsValues(int prepareThreshold) throws SQLException {
+        try (Connection connection = connect("prepareThreshold=" + prepareThreshold);
+                ResultSet result = connection
+                        .prepareStatement(
+                                "SELECT REPEAT('é', 100000), NULL, COUNT(*), ARRAY_AGG(beam) FROM detections WHERE beam = 2")
+                        .executeQuery()) {
+            assertThat(result.next()).isTrue();
+            assertThat(result.getString(1)).isEqualTo("é".repeat(100_000));
+            assertThat(result.getString(2)).isNull();
+            assertThat(result.getLong(3)).isEqualTo(ROWS_PER_STREAM);
+            assertThat(result.getString(4)).isEqualTo("[" + "2,".repeat(ROWS_PER_STREAM - 1) + "2]");
         }
     }
 

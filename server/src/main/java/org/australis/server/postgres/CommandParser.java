@@ -1,7 +1,6 @@
 package org.australis.server.postgres;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,29 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class CommandParser {
     private static final long READ_DELAY_MILLIS = 1;
     private static final Set<String> DRIVER_SETTINGS = Set.of("application_name", "extra_float_digits", "datestyle");
-    /** The settings whose value would change the meaning of text, and the spellings of their only value. */
-    private static final Map<String, String> FIXED_SETTINGS = Map.of(
-            "timezone",
-            "(etc/)?(utc|gmt)|default|local",
-            "client_encoding",
-            "utf-?8|unicode|default",
-            "standard_conforming_strings",
-            "on|true|default");
 
     private final LocalNode node;
     private final PostgresSession session;
     private final MessageSender sender;
-    private boolean isInTransaction;
-    private boolean hasChanges;
+    private final TransactionState transaction;
 
-    CommandParser(LocalNode node, PostgresSession session, MessageSender sender) {
+    CommandParser(LocalNode node, PostgresSession session, MessageSender sender, TransactionState transaction) {
         this.node = node;
         this.session = session;
         this.sender = sender;
-    }
-
-    boolean isInTransaction() {
-        return isInTransaction;
+        this.transaction = transaction;
     }
 
     /** It changes nothing before the command runs. */
@@ -56,26 +43,21 @@ final class CommandParser {
         Token first = tokens.readToken();
         if (StatementParser.beginsOneShotStatement(first)) {
             return new Command.Select(node.selects()
-                    .prepareSelect(session.getPrincipal(), DialectTranslator.translateSelect(text), parameters));
+                    .prepareSelect(
+                            session.getPrincipal(),
+                            DialectTranslator.translateSelect(text, this::findSetting),
+                            parameters));
         }
         String keyword = first.getUpperCaseText();
         return switch (first.kind() == Token.Kind.WORD ? keyword : "") {
-            case "BEGIN", "START" ->
-                new Command.Action(() -> {
-                    isInTransaction = true;
-                    return "BEGIN";
-                });
-            case "COMMIT", "END" -> new Command.Action(() -> endTransaction("COMMIT"));
-            case "ROLLBACK", "ABORT" ->
-                new Command.Action(() -> {
-                    if (hasChanges) {
-                        sender.sendNotice("statements take effect at once, so ROLLBACK has undone none");
-                    }
-                    return tokens.acceptTokens("TO") ? "ROLLBACK" : endTransaction("ROLLBACK");
-                });
-            case "SAVEPOINT", "RELEASE", "RESET" -> new Command.Action(() -> keyword);
+            case "BEGIN", "START" -> createAction("BEGIN", () -> transaction.beginTransaction(tokens));
+            case "COMMIT", "END" -> createAction("COMMIT", () -> transaction.commitTransaction(tokens));
+            case "ROLLBACK", "ABORT" -> createAction("ROLLBACK", () -> transaction.rollBackTransaction(tokens));
+            case "SAVEPOINT" -> createAction(keyword, () -> transaction.setSavepoint(tokens));
+            case "RELEASE" -> new Command.Action(() -> keyword);
+            case "RESET" -> createAction(keyword, () -> resetSetting(tokens));
             case "DISCARD", "DEALLOCATE" -> new Command.Action(() -> closeStatements(tokens, keyword));
-            case "SET" -> new Command.Action(() -> checkSetting(tokens));
+            case "SET" -> createAction(keyword, () -> applySetting(tokens));
             case "COPY" -> {
                 EventCopy copy = EventCopy.parseStatement(tokens);
                 yield new Command.Action(() -> copy.sendEvents(node.client(), sender, session.getCancellation()));
@@ -111,34 +93,46 @@ final class CommandParser {
         }
     }
 
-    private String endTransaction(String tag) {
-        isInTransaction = false;
-        hasChanges = false;
-        return tag;
+    private static Command createAction(String tag, Runnable action) {
+        return new Command.Action(() -> {
+            action.run();
+            return tag;
+        });
     }
 
     private String closeStatements(TokenCursor tokens, String keyword) {
         tokens.acceptTokens("PREPARE");
         if (tokens.acceptTokens("ALL")) {
             session.closeStatements();
+            if (keyword.equals("DISCARD")) {
+                transaction.resetDefaults();
+            }
             return keyword + " ALL";
         }
         session.closeStatement(tokens.readIdentifier("a statement name").text());
         return keyword;
     }
 
-    private String checkSetting(TokenCursor tokens) {
+    private void applySetting(TokenCursor tokens) {
         var _ = tokens.acceptTokens("SESSION") || tokens.acceptTokens("LOCAL");
+        if (transaction.trySetModes(tokens)) {
+            return;
+        }
         String name = readSettingName(tokens);
         var _ = tokens.acceptTokens("TO") || tokens.acceptTokens("=");
-        String pattern = FIXED_SETTINGS.get(name);
-        if (pattern != null && !tokens.peekToken().getLowerCaseText().matches(pattern)) {
-            throw tokens.peekToken().position().createError(name + " is always " + Settings.findValue(name));
-        }
-        if (pattern == null && !DRIVER_SETTINGS.contains(name)) {
+        String value = tokens.peekToken().text();
+        Settings.requireSupportedValue(name, value);
+        if (!transaction.trySetValue(name, value) && !Settings.isFixed(name) && !DRIVER_SETTINGS.contains(name)) {
             sender.sendNotice("the setting " + name + " has no effect");
         }
-        return "SET";
+    }
+
+    private void resetSetting(TokenCursor tokens) {
+        if (tokens.acceptTokens("ALL")) {
+            transaction.resetDefaults();
+        } else {
+            transaction.trySetValue(readSettingName(tokens), "default");
+        }
     }
 
     private static String readSettingName(TokenCursor tokens) {
@@ -150,17 +144,23 @@ final class CommandParser {
                 : tokens.readIdentifier("a setting").getLowerCaseText();
     }
 
+    private @Nullable String findSetting(String name) {
+        String value = transaction.findSetting(name);
+        return value != null ? value : Settings.findValue(name);
+    }
+
     private Command listRows(SqlText text, TokenCursor tokens, boolean isShow) {
         String name = isShow ? readSettingName(tokens) : "";
-        String value = Settings.findValue(name);
+        String value = findSetting(name);
         StatementResult result =
                 value == null ? runStatement(text) : new StatementResult("", List.of(name), List.of(List.of(value)));
         return new Command.Listing(result.createSchema(), result.createBatch());
     }
 
     private String runChange(SqlText text, String tag) {
+        transaction.requireWritable(tag);
         sender.sendNotice(runStatement(text).message());
-        hasChanges = isInTransaction;
+        transaction.recordChange();
         return tag;
     }
 

@@ -3,6 +3,7 @@ package org.australis.server.postgres;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.australis.sql.function.AggregateFunctions;
 import org.australis.sql.syntax.Lexer;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.Token;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates the operators, casts and functions of PostgreSQL that clients use to list tables and columns. It replaces runs of tokens, so the
@@ -62,6 +64,7 @@ final class DialectTranslator {
 
     private static final Map<String, String> CONSTANT_KEYWORDS =
             Map.of("current_catalog", "'australis'", "current_user", "'australis'", "current_schema", "'public'");
+    private static final Set<String> VALUE_OPERATORS = Set.of("||", "::", "+", "-", "*", "/", "%", "COLLATE");
     private static final Set<String> SELECT_DELIMITERS = Set.of(")", "SELECT", "UNION", "INTERSECT", "EXCEPT");
 
     private final String text;
@@ -71,9 +74,14 @@ final class DialectTranslator {
 
     private final StringBuilder output = new StringBuilder();
     private final Set<Integer> castEnds = new HashSet<>();
+    /** The text that follows the token with a given index. */
+    private final Map<Integer, String> suffixes = new HashMap<>();
+
+    private final Function<String, @Nullable String> settings;
     private int copiedOffset;
 
-    private DialectTranslator(SqlText source) {
+    private DialectTranslator(SqlText source, Function<String, @Nullable String> settings) {
+        this.settings = settings;
         text = source.text();
         tokens = Lexer.splitTokens(source);
         groupEnds = IntStream.range(0, tokens.size()).toArray();
@@ -94,8 +102,9 @@ final class DialectTranslator {
         }
     }
 
-    static SqlText translateSelect(SqlText source) {
-        DialectTranslator translator = new DialectTranslator(source);
+    /** {@code settings} returns the value of a setting, or null if it is unknown. */
+    static SqlText translateSelect(SqlText source, Function<String, @Nullable String> settings) {
+        DialectTranslator translator = new DialectTranslator(source, settings);
         translator.translateRange(0, translator.tokens.size() - 1);
         return new SqlText(
                 translator
@@ -109,8 +118,13 @@ final class DialectTranslator {
     }
 
     private void translateRange(int first, int end) {
-        for (int index = first; index < end; ) {
-            index = translateAt(index) + 1;
+        for (int index = first; index < end; index++) {
+            index = translateAt(index);
+            String suffix = suffixes.remove(index);
+            if (suffix != null) {
+                output.append(text, copiedOffset, getToken(index).endOffset()).append(suffix);
+                copiedOffset = getToken(index).endOffset();
+            }
         }
     }
 
@@ -119,6 +133,9 @@ final class DialectTranslator {
         Token token = getToken(index);
         if (token.matches("SELECT")) {
             return translateEmptySelect(index);
+        }
+        if (token.matches("LIKE") || token.matches("~~") || token.matches("!~~")) {
+            return translateLike(index, index, token.matches("!~~"));
         }
         if (token.matches("E")
                 && getToken(index + 1).kind() == Token.Kind.STRING
@@ -154,6 +171,46 @@ final class DialectTranslator {
             return translateType(index);
         }
         return token.isIdentifier() ? translateName(index) : index;
+    }
+
+    /** The operator is the tokens from {@code first} to {@code last}. In PostgreSQL, a backslash is the default escape character. */
+    private int translateLike(int first, int last, boolean isNegated) {
+        int patternEnd = findOperandEnd(last + 1);
+        while (isValueOperator(patternEnd + 1)) {
+            patternEnd = findOperandEnd(patternEnd + 2);
+        }
+        if (!matches(patternEnd + 1, "ESCAPE")) {
+            suffixes.put(patternEnd, " ESCAPE '\\' ");
+        }
+        return matches(first, "LIKE") ? last : replaceTokens(first, last, isNegated ? "NOT LIKE" : "LIKE");
+    }
+
+    /** Returns the index of the last token of the literal, name, call, type, CASE or parenthesized expression at {@code first}. */
+    private int findOperandEnd(int first) {
+        int last = first;
+        if (matches(first, "CASE")) {
+            for (int depth = 1; depth > 0 && last < tokens.size() - 1; ) {
+                last++;
+                depth += (matches(last, "CASE") ? 1 : 0) - (matches(last, "END") ? 1 : 0);
+            }
+            return last;
+        }
+        while (getToken(last).isIdentifier() && matches(last + 1, ".")) {
+            last += 2;
+        }
+        if (getToken(last).isIdentifier()
+                && (matches(last + 1, "(") || getToken(last + 1).kind() == Token.Kind.STRING)) {
+            last++;
+        }
+        while (getToken(last).kind() == Token.Kind.STRING && getToken(last + 1).kind() == Token.Kind.STRING) {
+            last++;
+        }
+        return last < tokens.size() ? groupEnds[last] : last;
+    }
+
+    /** Returns whether a token is an infix operator that binds more tightly than LIKE. */
+    private boolean isValueOperator(int index) {
+        return VALUE_OPERATORS.stream().anyMatch(getToken(index)::matches);
     }
 
     private int translateType(int index) {
@@ -199,17 +256,12 @@ final class DialectTranslator {
         int patternIndex = (isWrapped ? groupEnds[last + 2] : last + 1) + 1;
         Token operator = getToken(isWrapped ? patternIndex - 2 : last + 1);
         Token pattern = getToken(patternIndex);
-        if (operator.matches("~~") || operator.matches("!~~")) {
-            int patternEnd = groupEnds[Math.min(patternIndex, tokens.size() - 1)];
-            return replaceTokens(
-                    last + 1,
-                    patternEnd,
-                    (operator.matches("~~") ? "LIKE " : "NOT LIKE ") + getSource(patternIndex, patternEnd)
-                            + " ESCAPE '\\'");
-        }
         if (operator.kind() != Token.Kind.SYMBOL
                 || !operator.text().contains("~")
-                || pattern.kind() != Token.Kind.STRING) {
+                || operator.text().contains("~~")
+                || pattern.kind() != Token.Kind.STRING
+                // The left operand would be more than the column.
+                || isValueOperator(first - 1)) {
             return last;
         }
         return replaceTokens(
@@ -227,14 +279,29 @@ final class DialectTranslator {
         }
         switch (name) {
             case "operator" -> {
+                if (closeIndex == openIndex + 4
+                        && getToken(closeIndex - 1).text().matches("!?~~")) {
+                    return translateLike(first, closeIndex, matches(closeIndex - 1, "!~~"));
+                }
                 return matches(openIndex + 1, "pg_catalog") && closeIndex == openIndex + 4
                         ? replaceTokens(first, closeIndex, getSource(closeIndex - 1, closeIndex - 1))
                         : first;
             }
             case "cast", "try_cast" -> castEnds.add(closeIndex);
             case "current_setting" -> {
-                String value = Settings.findValue(getToken(openIndex + 1).text());
+                String value = settings.apply(getToken(openIndex + 1).getLowerCaseText());
                 return replaceTokens(first, closeIndex, value == null ? NULL_TEXT : quoteText(value));
+            }
+            case "extract" -> {
+                // PostgreSQL's epoch has a fraction.
+                if (matches(openIndex + 1, "EPOCH") && matches(openIndex + 2, "FROM") && closeIndex > openIndex + 2) {
+                    replaceTokens(
+                            first,
+                            openIndex + 2,
+                            "(0.000001 * TIMESTAMPDIFF(MICROSECOND, TIMESTAMP '1970-01-01 00:00:00',");
+                    translateRange(openIndex + 3, closeIndex);
+                    return replaceTokens(closeIndex, closeIndex, "))");
+                }
             }
             case "generate_series" -> {
                 if (getSource(openIndex, closeIndex).contains("current_schemas")) {

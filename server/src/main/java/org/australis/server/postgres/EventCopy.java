@@ -1,12 +1,9 @@
 package org.australis.server.postgres;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.BufferedOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.json.EventJsonWriter;
@@ -22,8 +19,6 @@ import org.australis.sql.syntax.TokenCursor;
 
 /** {@code COPY (SUBSCRIBE query [FROM 'time'] [UNTIL 'time']) TO STDOUT}, whose data is the JSON Lines of the HTTP API. */
 record EventCopy(String queryName, RecordCursor cursor) {
-    private static final int MAX_MESSAGE_BYTES = 64 << 10;
-
     /** Parses the tokens after COPY. */
     static EventCopy parseStatement(TokenCursor tokens) {
         List.of("(", "SUBSCRIBE").forEach(tokens::expectToken);
@@ -46,15 +41,10 @@ record EventCopy(String queryName, RecordCursor cursor) {
             Futures.addCallbacks(cancellation, _ -> subscriber.close(), _ -> subscriber.close());
             var _ = subscriber.getQuery();
             sender.sendMessage('H', body -> body.writeByte(0).writeShort(1).writeShort(0));
-            JsonGenerator generator = Json.MAPPER.createGenerator(
-                    new BufferedOutputStream(new CopyStream(sender, subscriber), MAX_MESSAGE_BYTES));
-            EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
             for (long eventCount = 0; subscriber.hasNext() && !cancellation.isDone(); ) {
                 QueryEvent event = subscriber.next().clipAt(cursor.until());
                 if (event != null) {
-                    writer.writeEvent(event);
-                    generator.writeRaw('\n');
-                    generator.flush();
+                    sendEvent(event, subscriber, sender);
                     eventCount++;
                 }
                 if (event instanceof QueryEvent.Stable stable && stable.to() == cursor.until()) {
@@ -63,10 +53,8 @@ record EventCopy(String queryName, RecordCursor cursor) {
                 }
             }
             throw cancellation.isDone()
-                    ? new Portal.CancelledException()
+                    ? PostgresException.createCancellation()
                     : new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping");
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
         }
     }
 
@@ -75,25 +63,16 @@ record EventCopy(String queryName, RecordCursor cursor) {
         return time.position().locateErrors(() -> TimestampParser.parseTimestamp(time.text()));
     }
 
-    /** Sends each write as one message. A client that does not read is disconnected if other subscribers need its memory. */
-    private static final class CopyStream extends OutputStream {
-        private final MessageSender sender;
-        private final Subscriber subscriber;
-
-        CopyStream(MessageSender sender, Subscriber subscriber) {
-            this.sender = sender;
-            this.subscriber = subscriber;
-        }
-
-        @Override
-        public void write(int value) {
-            write(new byte[] {(byte) value}, 0, 1);
-        }
-
-        @Override
-        public void write(byte[] bytes, int offset, int length) {
-            sender.sendMessage('d', body -> body.writeBytes(bytes, offset, length));
-            sender.flush(() -> !subscriber.isDelayingOthers());
-        }
+    /** Drivers return each message as one row. A client that does not read is disconnected if other subscribers need its memory. */
+    private static void sendEvent(QueryEvent event, Subscriber subscriber, MessageSender sender) {
+        BooleanSupplier mayWait = () -> !subscriber.isDelayingOthers();
+        MessageSender.BodyWriter lineWriter = output -> {
+            try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+                new EventJsonWriter(generator, subscriber::getQuery).writeEvent(event);
+                generator.writeRaw('\n');
+            }
+        };
+        sender.streamMessage('d', lineWriter, mayWait);
+        sender.flush(mayWait);
     }
 }

@@ -20,15 +20,6 @@ final class Portal implements AutoCloseable {
     private int rowIndex;
     private boolean isFinished;
 
-    /** The error of a statement that a cancellation request has ended. */
-    static final class CancelledException extends AustralisException {
-        private static final long serialVersionUID = 1L;
-
-        CancelledException() {
-            super(Code.UNAVAILABLE, "canceling statement due to user request");
-        }
-    }
-
     /** {@code isBinary} tests the format of a result column. */
     Portal(Command command, IntPredicate isBinary) {
         this.command = command;
@@ -36,6 +27,15 @@ final class Portal implements AutoCloseable {
         if (command instanceof Command.Listing listing) {
             rows = listing.rows();
         }
+    }
+
+    @Nullable
+    Schema findSchema() {
+        return command.findSchema();
+    }
+
+    boolean isBinaryColumn(int column) {
+        return isBinary.test(column);
     }
 
     void describe(MessageSender sender) {
@@ -60,7 +60,8 @@ final class Portal implements AutoCloseable {
         if (command instanceof Command.Select select && !isFinished) {
             SelectCursor current = cursor != null ? cursor : select.select().openCursor();
             cursor = current;
-            Futures.addCallbacks(cancellation, _ -> current.cancel(new CancelledException()), current::cancel);
+            Futures.addCallbacks(
+                    cancellation, _ -> current.cancel(PostgresException.createCancellation()), current::cancel);
         }
         Schema schema = Objects.requireNonNull(command.findSchema());
         long rowCount = 0;

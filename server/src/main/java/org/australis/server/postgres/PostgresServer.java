@@ -1,10 +1,12 @@
 package org.australis.server.postgres;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +53,8 @@ public final class PostgresServer {
 
     /** Call it on the channel's event loop, before its first byte is read. */
     public void acceptConnection(Channel channel) {
+        // An idle session has no timeout, so only keepalive probes free that of a client that has vanished.
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         MessageReceiver receiver = new MessageReceiver(channel, tls, budget.reserveBytes(0));
         channel.pipeline().addLast(receiver);
         Future<?> timeout = channel.eventLoop()
@@ -75,9 +79,11 @@ public final class PostgresServer {
                 if (version == CANCEL_REQUEST_CODE) {
                     cancelStatement(startup);
                 } else {
-                    negotiateVersion(channel, version, startup, sender);
+                    Map<String, String> parameters = negotiateVersion(channel, version, startup, sender);
+                    Principal principal = authenticateClient(receiver, sender);
+                    TransactionState transaction = new TransactionState(Settings.checkStartupParameters(parameters));
                     runSession(
-                            new PostgresSession(node, authenticateClient(receiver, sender), channel, sender, budget),
+                            new PostgresSession(node, principal, transaction, channel, sender, budget),
                             receiver,
                             sender);
                 }
@@ -102,7 +108,9 @@ public final class PostgresServer {
         }
     }
 
-    private void negotiateVersion(Channel channel, int version, FrontendMessage startup, MessageSender sender) {
+    /** Returns the parameters of the start-up message. */
+    private Map<String, String> negotiateVersion(
+            Channel channel, int version, FrontendMessage startup, MessageSender sender) {
         if (version >>> 16 != PROTOCOL_VERSION >>> 16) {
             throw AustralisException.corrupt("the protocol's major version is " + (version >>> 16) + "; expected 3");
         }
@@ -111,9 +119,10 @@ public final class PostgresServer {
                     AustralisException.Code.UNAUTHORIZED,
                     "this cluster requires TLS; connect with sslmode=verify-full");
         }
+        Map<String, String> parameters = new HashMap<>();
         List<String> protocolOptions = new ArrayList<>();
         for (String name = startup.readString(); !name.isEmpty(); name = startup.readString()) {
-            var _ = startup.readString();
+            parameters.put(name, startup.readString());
             if (name.startsWith("_pq_.")) {
                 protocolOptions.add(name);
             }
@@ -124,6 +133,7 @@ public final class PostgresServer {
                 protocolOptions.forEach(name -> MessageSender.writeString(body, name));
             });
         }
+        return parameters;
     }
 
     /** The password is a token. A node stores only its hash, which rules out SCRAM. */

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.schema.Schema;
@@ -23,16 +22,12 @@ import org.australis.server.select.PostgresType;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.TokenCursor;
 import org.australis.transport.MemoryBudget;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers the simple and the extended queries of one authenticated connection. */
 final class PostgresSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSession.class);
-    /** A text, its tokens and what is bound from them. */
-    private static final int BOUND_BYTES_PER_CHARACTER = 128;
-
     private static final int ENTRY_OVERHEAD_BYTES = 1 << 10;
     private static final int MAX_ENTRY_COUNT = 1000;
 
@@ -40,28 +35,43 @@ final class PostgresSession {
     private final Channel channel;
     private final MessageSender sender;
     private final MemoryBudget budget;
+    private final TransactionState transaction;
     private final CommandParser parser;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, OpenPortal> portals = new HashMap<>();
     /** Ends the statement of the current message. */
     private volatile CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
 
+    private boolean isIdle;
     private boolean skipsUntilSync;
 
-    private record PreparedStatement(
-            SqlText text,
-            List<Integer> parameterOids,
-            MemoryBudget.Reservation reservation,
-            @Nullable Schema describedSchema) {}
+    private static final class OpenPortal {
+        final Portal portal;
+        final PreparedStatement statement;
+        final MemoryBudget.Reservation reservation;
+        /** Whether the client is known to decode the rows by their own columns. */
+        boolean hasKnownColumns;
 
-    private record OpenPortal(Portal portal, MemoryBudget.Reservation reservation) {}
+        OpenPortal(Portal portal, PreparedStatement statement, MemoryBudget.Reservation reservation) {
+            this.portal = portal;
+            this.statement = statement;
+            this.reservation = reservation;
+        }
+    }
 
-    PostgresSession(LocalNode node, Principal principal, Channel channel, MessageSender sender, MemoryBudget budget) {
+    PostgresSession(
+            LocalNode node,
+            Principal principal,
+            TransactionState transaction,
+            Channel channel,
+            MessageSender sender,
+            MemoryBudget budget) {
         this.principal = principal;
         this.channel = channel;
         this.sender = sender;
         this.budget = budget;
-        parser = new CommandParser(node, this, sender);
+        this.transaction = transaction;
+        parser = new CommandParser(node, this, sender, transaction);
     }
 
     void serveMessages(MessageReceiver receiver) throws InterruptedException {
@@ -71,6 +81,9 @@ final class PostgresSession {
             for (FrontendMessage message = receiver.takeMessage();
                     message.type() != 'X';
                     message = receiver.takeMessage()) {
+                if (isIdle) {
+                    discardIdleCancellation();
+                }
                 if (!skipsUntilSync) {
                     handleOrReport(message);
                 }
@@ -105,7 +118,7 @@ final class PostgresSession {
     void closeStatement(String name) {
         PreparedStatement statement = statements.remove(name);
         if (statement != null) {
-            statement.reservation().close();
+            statement.close();
         }
     }
 
@@ -120,18 +133,29 @@ final class PostgresSession {
     private void closePortal(String name) {
         OpenPortal open = portals.remove(name);
         if (open != null) {
-            open.portal().close();
-            open.reservation().close();
+            open.portal.close();
+            open.reservation.close();
+        }
+    }
+
+    /** A cancellation request that arrives between statements has no effect. */
+    private void discardIdleCancellation() {
+        isIdle = false;
+        cancellation = new CompletableFuture<>();
+        if (!channel.isActive()) {
+            cancelStatement();
         }
     }
 
     private void sendReady() {
         skipsUntilSync = false;
+        isIdle = true;
+        // The suspended portals listen to the previous future.
         cancellation = new CompletableFuture<>();
-        if (!parser.isInTransaction()) {
+        if (!transaction.isOpen()) {
             closePortals();
         }
-        sender.sendMessage('Z', body -> body.writeByte(parser.isInTransaction() ? 'T' : 'I'));
+        sender.sendMessage('Z', body -> body.writeByte(transaction.isOpen() ? 'T' : 'I'));
         sender.flush();
     }
 
@@ -159,14 +183,17 @@ final class PostgresSession {
                 if (message.readByte() == 'S') {
                     describeStatement(message.readString());
                 } else {
-                    getEntry(portals, "portal", message.readString()).portal().describe(sender);
+                    describePortal(getEntry(portals, "portal", message.readString()));
                 }
             }
             case 'E' -> {
-                Portal portal =
-                        getEntry(portals, "portal", message.readString()).portal();
+                OpenPortal open = getEntry(portals, "portal", message.readString());
                 int maxRowCount = message.readInt();
-                portal.execute(sender, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, cancellation);
+                if (!open.hasKnownColumns) {
+                    open.statement.requireDescribedColumns(open.portal, parser);
+                    open.hasKnownColumns = true;
+                }
+                open.portal.execute(sender, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, cancellation);
             }
             case 'C' -> {
                 if (message.readByte() == 'S') {
@@ -177,16 +204,18 @@ final class PostgresSession {
                 sender.sendMessage('3');
             }
             case 'H' -> sender.flush();
-            case 'S' -> {}
+            // A client may send the data of a COPY before it learns that the statement is refused.
+            case 'S', 'd', 'c', 'f' -> {}
             default -> throw AustralisException.corrupt("message type " + (int) message.type() + " is not supported");
         }
     }
 
     private void runSimpleQuery(String script) {
-        try (MemoryBudget.Reservation _ = budget.reserveBytes((long) BOUND_BYTES_PER_CHARACTER * script.length())) {
+        closePortal("");
+        try (MemoryBudget.Reservation _ = budget.reserveBytes(PreparedStatement.estimateBoundBytes(script))) {
             for (SqlText text : splitStatements(script)) {
                 if (cancellation.isDone()) {
-                    throw new Portal.CancelledException();
+                    throw PostgresException.createCancellation();
                 }
                 Command command = parser.parseCommand(text, List.of());
                 try (Portal portal = new Portal(command, _ -> false)) {
@@ -216,47 +245,40 @@ final class PostgresSession {
                 new PreparedStatement(
                         texts.getFirst(),
                         oids,
-                        budget.reserveBytes(
-                                ENTRY_OVERHEAD_BYTES + 2L * message.body().capacity() + 16L * oids.size()),
-                        null));
+                        budget,
+                        ENTRY_OVERHEAD_BYTES + 2L * message.body().capacity() + 16L * oids.size()));
         sender.sendMessage('1');
     }
 
     private void describeStatement(String name) {
         PreparedStatement statement = getEntry(statements, "prepared statement", name);
-        Schema schema;
-        try (MemoryBudget.Reservation _ = budget.reserveBytes(
-                (long) BOUND_BYTES_PER_CHARACTER * statement.text().text().length())) {
-            schema = parser.describeColumns(
-                    statement.text(),
-                    statement.parameterOids().stream()
-                            .map(oid -> ValueCodec.readParameter(oid, Optional.empty(), false))
-                            .toList());
-        }
-        statements.put(
-                name,
-                new PreparedStatement(statement.text(), statement.parameterOids(), statement.reservation(), schema));
+        Schema schema = statement.describeColumns(parser);
         sender.sendMessage('t', body -> {
-            body.writeShort(statement.parameterOids().size());
-            statement.parameterOids().forEach(oid -> body.writeInt(oid == 0 ? PostgresType.TEXT.getOid() : oid));
+            body.writeShort(statement.getParameterOids().size());
+            statement.getParameterOids().forEach(oid -> body.writeInt(oid == 0 ? PostgresType.TEXT.getOid() : oid));
         });
         sender.sendRowDescription(schema, _ -> false);
+    }
+
+    private void describePortal(OpenPortal open) {
+        open.statement.recordPortalColumns(open.portal.findSchema());
+        open.hasKnownColumns = true;
+        open.portal.describe(sender);
     }
 
     private void bindPortal(FrontendMessage message) {
         String name = message.readString();
         PreparedStatement statement = getEntry(statements, "prepared statement", message.readString());
         closePortal(requireNewName(portals, "portal", name));
-        MemoryBudget.Reservation reservation = budget.reserveBytes(ENTRY_OVERHEAD_BYTES
-                + 16L * message.body().capacity()
-                + (long) BOUND_BYTES_PER_CHARACTER * statement.text().text().length());
+        MemoryBudget.Reservation reservation = budget.reserveBytes(
+                ENTRY_OVERHEAD_BYTES + 16L * message.body().capacity() + statement.estimateBoundBytes());
         try {
-            Command command = parser.parseCommand(statement.text(), readParameters(message, statement.parameterOids()));
+            Command command =
+                    parser.parseCommand(statement.getText(), readParameters(message, statement.getParameterOids()));
             Schema schema = command.findSchema();
             IntPredicate isBinary =
                     parseFormats(message.readList(message::readCount), schema == null ? 0 : schema.size());
-            requireDescribedTypes(statement.describedSchema(), schema, isBinary);
-            portals.put(name, new OpenPortal(new Portal(command, isBinary), reservation));
+            portals.put(name, new OpenPortal(new Portal(command, isBinary), statement, reservation));
         } catch (RuntimeException exception) {
             reservation.close();
             throw exception;
@@ -281,21 +303,6 @@ final class PostgresSession {
             }
         }
         return parameters;
-    }
-
-    /** A client decodes the rows by its earlier description, although parameter values or the catalog may have changed the columns. */
-    private static void requireDescribedTypes(
-            @Nullable Schema described, @Nullable Schema actual, IntPredicate isBinary) {
-        if (described != null
-                && actual != null
-                && (described.size() != actual.size()
-                        || IntStream.range(0, actual.size())
-                                .filter(isBinary)
-                                .anyMatch(column -> described.getType(column).kind()
-                                        != actual.getType(column).kind()))) {
-            throw AustralisException.invalid(
-                    "the result's types differ from the description of the prepared statement; prepare it again, and cast its parameters");
-        }
     }
 
     /** One format code applies to all values, and none means text. */

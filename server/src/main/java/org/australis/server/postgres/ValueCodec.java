@@ -1,6 +1,10 @@
 package org.australis.server.postgres;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -18,11 +22,14 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.australis.core.value.NumberParser;
 import org.australis.core.value.Values;
+import org.australis.core.wire.Json;
 import org.australis.engine.plan.Expression;
 import org.australis.server.select.PostgresType;
 import org.australis.sql.logical.Literals;
@@ -65,6 +72,25 @@ final class ValueCodec {
                 output.writeLong(duration.toNanos() / 1000).writeInt(0).writeInt(0);
             case byte[] bytes -> output.writeBytes(bytes);
             default -> output.writeCharSequence(formatText(value), StandardCharsets.UTF_8);
+        }
+    }
+
+    /** Like {@link #writeValue}, without a copy of a text or an array. It writes nothing for NULL. */
+    static void streamValue(OutputStream output, Column column, int row, DataType type, boolean isBinary)
+            throws IOException {
+        if (column.isNull(row)) {
+            return;
+        }
+        if (type.kind() == DataType.Kind.ARRAY) {
+            try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+                Values.writeJson(generator, column, row, type);
+            }
+        } else if (type.kind() == DataType.Kind.VARCHAR && column instanceof Column.Bytes text) {
+            output.write(text.data(), text.offsets()[row], text.getLength(row));
+        } else {
+            ByteBuf bytes = Unpooled.buffer();
+            writeValue(bytes, Objects.requireNonNull(Values.readObject(column, row, type)), isBinary);
+            bytes.readBytes(output, bytes.readableBytes());
         }
     }
 
@@ -138,6 +164,10 @@ final class ValueCodec {
     private static String formatText(Object value) {
         return switch (value) {
             case Boolean flag -> flag ? "t" : "f";
+            // Java writes an exponent from 10^7, which includes epoch seconds; PostgreSQL does from 10^15.
+            case Double number
+            when Math.abs(number) >= 1e7 && Math.abs(number) < 1e15 ->
+                BigDecimal.valueOf(number).toPlainString();
             case Instant time -> TIMESTAMP_FORMAT.format(time);
             case Duration duration -> {
                 Duration length = duration.abs();
