@@ -26,6 +26,9 @@ final class RetainedBatch {
 
     /** At least the rows that one scan needs. */
     static final class Share {
+        /** The objects of a share and of its source, which a share without rows has too. */
+        private static final int OVERHEAD_BYTES = 192;
+
         private final @Nullable RetainedBatch source;
         private final long releaseTime;
         private volatile List<HashedRows> parts;
@@ -46,7 +49,7 @@ final class RetainedBatch {
 
         /** A whole batch is divided among the scans that retain it at least as long as this one. */
         long estimateBytes() {
-            long total = 0;
+            long total = OVERHEAD_BYTES;
             for (HashedRows part : parts) {
                 total += part.byteCount()
                         / (source == null || part.tableRows() == null ? 1 : source.countHolders(releaseTime));
