@@ -222,6 +222,7 @@ final class OperatorPipeline implements Pipeline {
     private boolean needsLargeCopies(List<PortBatch> input, boolean needsFork, boolean canEmitTable) {
         long limitBytes = graph.memoryQuotaBytes() / 4;
         return PortBatch.estimateTotalBytes(input) > limitBytes
+                || (canEmitTable && estimateTemporaryBytes() > limitBytes)
                 || (estimateStateBytes() > limitBytes
                         && (canEmitTable || (needsFork && estimateForkBytes() > limitBytes)));
     }
@@ -234,6 +235,14 @@ final class OperatorPipeline implements Pipeline {
         }
         return PortBatch.estimateTotalBytes(input) > chunkBytes
                 || estimateStateBytes() + growthBytes > graph.memoryQuotaBytes();
+    }
+
+    private long estimateTemporaryBytes() {
+        long maxBytes = 0;
+        for (Operator operator : operators) {
+            maxBytes = Math.max(maxBytes, operator.estimateTemporaryBytes());
+        }
+        return maxBytes;
     }
 
     @Override

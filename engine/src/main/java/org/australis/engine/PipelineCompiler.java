@@ -69,8 +69,8 @@ public final class PipelineCompiler {
             compiler.specializedOperators.put(root, () -> new TopNOperator(topN, pruner));
         } else if (root instanceof PlanNode.WindowAggregate partial) {
             SharedAggregation sharedAggregation = SharedAggregation.tryCreate(partial);
-            Supplier<WindowAggregateOperator> factory =
-                    () -> new WindowAggregateOperator(partial, options.queryStart(), sharedAggregation);
+            Supplier<WindowAggregateOperator> factory = () -> new WindowAggregateOperator(
+                    partial, options.queryStart(), options.memoryQuotaBytes(), sharedAggregation);
             GroupCondition condition = GroupCondition.deriveCondition(plan, scanIndex);
             compiler.specializedOperators.put(
                     root,
@@ -146,7 +146,8 @@ public final class PipelineCompiler {
             case PlanNode.ClusterAssign cluster -> () -> new SessionOperator(cluster, queryStart);
             case PlanNode.Throttle throttle -> () -> new ThrottleOperator(throttle, queryStart);
             case PlanNode.OrderedOver over -> () -> new OrderedOverOperator(over, queryStart);
-            case PlanNode.WindowAggregate aggregate -> () -> new WindowAggregateOperator(aggregate, queryStart);
+            case PlanNode.WindowAggregate aggregate ->
+                () -> new WindowAggregateOperator(aggregate, queryStart, options.memoryQuotaBytes(), null);
             case PlanNode.GroupAggregate aggregate -> () -> new GroupAggregateOperator(aggregate);
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
             case PlanNode.Over over -> () -> new OverOperator(over);

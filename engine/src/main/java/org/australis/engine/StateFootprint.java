@@ -44,7 +44,8 @@ public final class StateFootprint {
         return totalBytes;
     }
 
-    long getMutableBytes() {
+    /** See {@link Pipeline#estimateForkBytes}. */
+    public long getMutableBytes() {
         return mutableBytes;
     }
 }

@@ -188,12 +188,31 @@ class SharedScanTest {
     }
 
     @Test
+    void scanOfALongWindowRetainsNothingForEachBatchThatItsFilterRejects() {
+        QueryPlan plan = TestTables.planQuery("""
+                SELECT k, SUM(x) FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' DAY))
+                WHERE site > 100 GROUP BY window_start, window_end, k HAVING MAX(beam) > 9""");
+        Pipeline scan = PipelineCompiler.compileScan(plan, 0, OPTIONS).create();
+        Batch rows = MANY_ROWS.slice(Timestamps.SECOND, 2 * Timestamps.SECOND);
+        scan.accept(0, rows);
+        assertThat(scan.estimateStateBytes()).isPositive();
+
+        for (int batch = 0; batch < 1000; batch++) {
+            scan.accept(0, new Batch(rows.rowCount(), rows.times(), rows.columns()));
+        }
+        scan.advance(2 * Timestamps.SECOND);
+
+        assertThat(scan.estimateStateBytes()).isZero();
+    }
+
+    @Test
     void aggregatesReadOnlyTheRowsOutsideTheirCommonFilter() {
         List<TableReader> aggregates = new ArrayList<>();
         for (String filter : List.of("x < -1", "x < 9", "x < 8.5", "x < 8")) {
             PlanNode.WindowAggregate node = (PlanNode.WindowAggregate)
                     planScan("SELECT k, SUM(x)" + HOP + " WHERE " + filter + " " + GROUP_BY + "k");
-            aggregates.add(new WindowAggregateOperator(node, Timestamps.BEGINNING, SharedAggregation.tryCreate(node)));
+            aggregates.add(new WindowAggregateOperator(
+                    node, Timestamps.BEGINNING, Long.MAX_VALUE, SharedAggregation.tryCreate(node)));
         }
         Batch firstRows = MANY_ROWS.slice(0, Timestamps.SECOND);
         Batch rows = MANY_ROWS.slice(Timestamps.SECOND, 2 * Timestamps.SECOND);

@@ -3,6 +3,7 @@ package org.australis.engine.aggregate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
@@ -27,10 +28,18 @@ final class AggregationTable implements BucketState {
     private final KeyTable groups;
     private final Accumulator[] accumulators;
 
+    private final long maxMergedBytes;
+
     private int capacity;
     private long errorCount;
 
     AggregationTable(Aggregation aggregation, int expectedGroupCount) {
+        this(aggregation, expectedGroupCount, Long.MAX_VALUE);
+    }
+
+    /** Creates a table that is part of no state. {@link #importState} throws LIMIT_EXCEEDED once it exceeds {@code maxMergedBytes}. */
+    AggregationTable(Aggregation aggregation, int expectedGroupCount, long maxMergedBytes) {
+        this.maxMergedBytes = maxMergedBytes;
         this.aggregation = aggregation;
         groups = new KeyTable(aggregation.keyTypes(), expectedGroupCount);
 
@@ -110,7 +119,16 @@ final class AggregationTable implements BucketState {
 
     @Override
     public void importState(Batch state) {
-        RowSelection.forEachBlock(state.rowCount(), selection -> updateGroups(state, selection, true));
+        RowSelection.forEachBlock(state.rowCount(), selection -> {
+            updateGroups(state, selection, true);
+            if (estimateBytes() > maxMergedBytes) {
+                throw new AustralisException(
+                        AustralisException.Code.LIMIT_EXCEEDED,
+                        "the query holds " + estimateBytes() + " bytes for the first " + groups.size()
+                                + " groups of one window, which exceeds its memory quota of " + maxMergedBytes
+                                + " bytes");
+            }
+        });
     }
 
     @Override

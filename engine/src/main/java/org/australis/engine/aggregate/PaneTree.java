@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sealed panes of a hopping window, as {@link SealedStates}. Aligned blocks of 4, 16, 64, ... panes are
@@ -30,11 +32,14 @@ final class PaneTree {
     /** The largest table that is copied for overlapping windows, because the state's estimate omits the copies. */
     private static final long MAX_COPIED_TABLE_BYTES = 1 << 20;
 
+    private static final int MAX_TABLE_BYTES_PER_SEALED_BYTE = 16;
+
     /** Takes the position of the pane count of checkpoint version 3. */
     private static final long DIVIDED_STATES_MARKER = -1;
 
     private final Aggregation aggregation;
     private final long windowSize;
+    private final long maxTableBytes;
     /** Level 0 holds the panes. The higher levels hold only a cache, and are not part of a checkpoint. */
     private final List<Level> levels = new ArrayList<>();
 
@@ -42,10 +47,18 @@ final class PaneTree {
     private int lastPaneGroupCount;
     private int lastWindowGroupCount;
 
+    /** The size of the last merged window's table, or -1 if the panes are from a checkpoint and none has been merged. */
+    private long lastWindowBytes;
+
+    /** The highest level whose blocks have all fitted {@link #maxTableBytes}. */
+    private int maxCachedLevel;
+
     /** The encoded blocks of {@code width} nanoseconds, by start time. */
     private record Level(long width, TreeMap<Long, SealedStates> blocks) {}
 
-    PaneTree(Aggregation aggregation, long paneWidth, long windowSize) {
+    /** Merging a window throws LIMIT_EXCEEDED if its groups take over {@code maxTableBytes}. */
+    PaneTree(Aggregation aggregation, long paneWidth, long windowSize, long maxTableBytes) {
+        this.maxTableBytes = maxTableBytes;
         this.aggregation = aggregation;
         this.windowSize = windowSize;
         long width = paneWidth;
@@ -55,6 +68,7 @@ final class PaneTree {
             width *= FANOUT;
             levels.add(new Level(width, new TreeMap<>()));
         }
+        maxCachedLevel = levels.size() - 1;
     }
 
     void addPane(long start, AggregationTable pane) {
@@ -96,11 +110,12 @@ final class PaneTree {
 
     /** Merges the panes in {@code [from, to)}, possibly without the groups short of a cutoff. No pane may be added to that span afterwards. */
     AggregationTable mergeWindow(long from, long to) {
-        List<SealedStates> blocks = listBlocks(from, to, usesCache() ? levels.size() - 1 : 0);
+        List<SealedStates> blocks = listBlocks(from, to, usesCache() ? maxCachedLevel : 0);
         KeyFilter keys = SealedStates.findRequiredKeys(blocks);
-        AggregationTable window = new AggregationTable(aggregation, lastWindowGroupCount);
+        AggregationTable window = createTable(lastWindowGroupCount);
         blocks.forEach(block -> block.mergeStates(keys, aggregation, window));
         lastWindowGroupCount = window.getGroupCount();
+        lastWindowBytes = window.estimateBytes();
         return window;
     }
 
@@ -120,7 +135,7 @@ final class PaneTree {
         } else {
             JointWindows windows = new JointWindows(
                     slide, SealedStates.findRequiredKeys(listBlocks(firstStart, lastStart + windowSize, 0)), output);
-            AggregationTable table = new AggregationTable(aggregation, lastWindowGroupCount);
+            AggregationTable table = createTable(lastWindowGroupCount);
             windows.mergePanes(lastStart, firstStart + windowSize, table);
             windows.completeWindows(firstStart, lastStart, table);
         }
@@ -143,6 +158,7 @@ final class PaneTree {
         void completeWindows(long firstStart, long lastStart, AggregationTable table) {
             if (firstStart == lastStart) {
                 lastWindowGroupCount = table.countRequiredGroups();
+                lastWindowBytes = table.estimateBytes();
                 output.accept(table, firstStart);
             } else if (table.estimateBytes() > MAX_COPIED_TABLE_BYTES) {
                 for (long start = firstStart; start <= lastStart; start += slide) {
@@ -150,7 +166,7 @@ final class PaneTree {
                 }
             } else {
                 long middle = firstStart + (lastStart - firstStart) / slide / 2 * slide;
-                AggregationTable copy = new AggregationTable(aggregation, 0);
+                AggregationTable copy = createTable(0);
                 copy.copyFrom(table);
                 mergePanes(middle, lastStart, copy);
                 completeWindows(firstStart, middle, copy);
@@ -189,6 +205,8 @@ final class PaneTree {
         totalBytes = source.totalBytes;
         lastPaneGroupCount = source.lastPaneGroupCount;
         lastWindowGroupCount = source.lastWindowGroupCount;
+        lastWindowBytes = source.lastWindowBytes;
+        maxCachedLevel = source.maxCachedLevel;
     }
 
     /** A chunked {@code writer} shares the panes instead of copying them. */
@@ -201,6 +219,7 @@ final class PaneTree {
     }
 
     void readState(WireReader reader) {
+        lastWindowBytes = -1;
         if (reader.duplicate().readVarLong() != DIVIDED_STATES_MARKER) {
             for (int count = reader.readCount(reader.remaining()); count > 0; count--) {
                 putBlock(levels.getFirst(), reader.readLong(), SealedStates.readUndividedStates(reader, aggregation));
@@ -217,6 +236,11 @@ final class PaneTree {
         return totalBytes;
     }
 
+    /** Returns about the size of the table of the next window. */
+    long estimateWindowBytes() {
+        return lastWindowBytes < 0 ? totalBytes * MAX_TABLE_BYTES_PER_SEALED_BYTE : lastWindowBytes;
+    }
+
     void visitImmutableParts(ObjLongConsumer<Object> visitor) {
         levels.forEach(level -> level.blocks().values().forEach(block -> visitor.accept(block, block.estimateBytes())));
     }
@@ -229,8 +253,11 @@ final class PaneTree {
             for (int levelIndex = maxLevel; levelIndex >= 0; levelIndex--) {
                 long width = levels.get(levelIndex).width();
                 long start = pane - Math.floorMod(pane, width);
-                if (start >= position && start <= to - width) {
-                    blocks.add(getOrMergeBlock(levelIndex, start));
+                SealedStates block = levelIndex <= maxCachedLevel && start >= position && start <= to - width
+                        ? findOrMergeBlock(levelIndex, start)
+                        : null;
+                if (block != null) {
+                    blocks.add(block);
                     position = start + width;
                     break;
                 }
@@ -239,17 +266,30 @@ final class PaneTree {
         return blocks;
     }
 
-    private SealedStates getOrMergeBlock(int levelIndex, long start) {
+    /** Returns null if the block is too large. It can have far more groups than a window, which omits those short of a cutoff. */
+    private @Nullable SealedStates findOrMergeBlock(int levelIndex, long start) {
         Level level = levels.get(levelIndex);
         SealedStates block = level.blocks().get(start);
         if (block == null) {
-            AggregationTable table = new AggregationTable(aggregation, lastPaneGroupCount);
-            listBlocks(start, start + level.width(), levelIndex - 1)
-                    .forEach(part -> part.mergeAllStates(aggregation, table));
+            List<SealedStates> parts = listBlocks(start, start + level.width(), levelIndex - 1);
+            AggregationTable table = createTable(lastPaneGroupCount);
+            try {
+                parts.forEach(part -> part.mergeAllStates(aggregation, table));
+            } catch (AustralisException exception) {
+                if (exception.code() != AustralisException.Code.LIMIT_EXCEEDED) {
+                    throw exception;
+                }
+                maxCachedLevel = Math.min(maxCachedLevel, levelIndex - 1);
+                return null;
+            }
             block = SealedStates.encodeStates(table.exportState(), aggregation);
             putBlock(level, start, block);
         }
         return block;
+    }
+
+    private AggregationTable createTable(int expectedGroupCount) {
+        return new AggregationTable(aggregation, expectedGroupCount, maxTableBytes);
     }
 
     private void putBlock(Level level, long start, SealedStates block) {

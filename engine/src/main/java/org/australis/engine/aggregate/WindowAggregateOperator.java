@@ -24,6 +24,7 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     private final PlanNode.WindowAggregate node;
     private final Aggregation aggregation;
     private final long paneWidth;
+    private final long maxWindowBytes;
     private final TimeBuckets<AggregationTable> openPanes;
     private final PaneTree sealedPanes;
     private final @Nullable SharedAggregation sharedAggregation;
@@ -44,14 +45,21 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     private long errorCount;
 
     public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart) {
-        this(node, queryStart, null);
+        this(node, queryStart, Long.MAX_VALUE, null);
     }
 
-    /** {@code sharedAggregation} is null unless the operator is the last of a scan. */
+    /**
+     * @param maxWindowBytes the limit for the groups of a window that is merged from several panes
+     * @param sharedAggregation null unless the operator is the last of a scan
+     */
     public WindowAggregateOperator(
-            PlanNode.WindowAggregate node, long queryStart, @Nullable SharedAggregation sharedAggregation) {
+            PlanNode.WindowAggregate node,
+            long queryStart,
+            long maxWindowBytes,
+            @Nullable SharedAggregation sharedAggregation) {
         this(
                 node,
+                maxWindowBytes,
                 sharedAggregation,
                 Aggregation.create(node.input().schema(), node.keys(), node.calls(), node.phase() == Phase.FINAL),
                 findFirstWindowStart(node, queryStart));
@@ -59,16 +67,18 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
 
     private WindowAggregateOperator(
             PlanNode.WindowAggregate node,
+            long maxWindowBytes,
             @Nullable SharedAggregation sharedAggregation,
             Aggregation aggregation,
             long minWindowStart) {
         this.sharedAggregation = sharedAggregation;
         this.node = node;
+        this.maxWindowBytes = maxWindowBytes;
         this.aggregation = aggregation;
         this.minWindowStart = minWindowStart;
         paneWidth = Timestamps.computeGcd(node.slide(), node.size());
         openPanes = new TimeBuckets<>(node.timeColumn(), paneWidth, this::createPane);
-        sealedPanes = new PaneTree(aggregation, paneWidth, node.size());
+        sealedPanes = new PaneTree(aggregation, paneWidth, node.size(), maxWindowBytes);
     }
 
     @Override
@@ -140,7 +150,7 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     @Override
     public WindowAggregateOperator fork() {
         WindowAggregateOperator copy =
-                new WindowAggregateOperator(node, sharedAggregation, aggregation, minWindowStart);
+                new WindowAggregateOperator(node, maxWindowBytes, sharedAggregation, aggregation, minWindowStart);
         copy.expectedGroupCount = expectedGroupCount;
         copy.openPanes.copyFrom(openPanes);
         copy.sealedPanes.copyFrom(sealedPanes);
@@ -167,6 +177,11 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     @Override
     public long estimateStateBytes() {
         return openPanes.estimateBytes() + sealedPanes.estimateBytes();
+    }
+
+    @Override
+    public long estimateTemporaryBytes() {
+        return sealedPanes.estimateWindowBytes();
     }
 
     @Override

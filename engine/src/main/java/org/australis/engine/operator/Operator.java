@@ -33,6 +33,11 @@ public interface Operator {
     /** Returns the approximate heap size of the state, in constant time. */
     long estimateStateBytes();
 
+    /** Returns about the size of what the operator builds for its next output, if that can far exceed its state. */
+    default long estimateTemporaryBytes() {
+        return 0;
+    }
+
     /** Makes a running call that could take very long throw. Any thread may call it. The operator is then unusable. */
     default void cancel() {}
 

@@ -26,7 +26,7 @@ class PaneSealingTest {
             true,
             true);
 
-    private final PaneTree tree = new PaneTree(KEYS_ONLY, 10, 40);
+    private final PaneTree tree = new PaneTree(KEYS_ONLY, 10, 40, Long.MAX_VALUE);
 
     @Test
     void sealsEachPaneOfABatchSeparately() {
