@@ -1,6 +1,7 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.ScanMembers;
 import org.australis.core.io.Scheduler;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.selection.Selection;
 import org.australis.core.time.TimeGrid;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
@@ -26,9 +28,25 @@ public final class InputService implements InputProvider {
     /**
      * What the scans that share their sessions have in common. Urgent sessions go to every member. The union of selections that constrain
      * different columns could have the rows of one with the columns of the other, and each scan would have to filter all of that.
+     *
+     * @param isolation null unless the scans must share no fetch with a different one
      */
     private record TableKey(
-            String table, boolean isUrgent, boolean needsPromptChanges, List<Integer> constrainedColumns) {}
+            String table,
+            boolean isUrgent,
+            boolean needsPromptChanges,
+            List<Integer> constrainedColumns,
+            @Nullable Isolation isolation) {}
+
+    private record Isolation(Selection selection, List<TableEntry.Stream> streams) {}
+
+    private static final ScanReader.Listener IGNORING_LISTENER = new ScanReader.Listener() {
+        @Override
+        public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {}
+
+        @Override
+        public void onChange() {}
+    };
 
     private final Endpoint endpoint;
     private final MemberDirectory directory;
@@ -59,17 +77,35 @@ public final class InputService implements InputProvider {
     }
 
     ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
+        return openReader(findKey(scope), scope, listener);
+    }
+
+    private ScanReader openIsolatedReader(ScanScope scope) {
+        return openReader(
+                new TableKey(
+                        scope.table().definition().name(),
+                        false,
+                        false,
+                        List.of(),
+                        new Isolation(scope.selection(), scope.streams())),
+                scope,
+                IGNORING_LISTENER);
+    }
+
+    private ScanReader openReader(TableKey key, ScanScope scope, ScanReader.Listener listener) {
         if (pollTimer == null) {
             pollTimer =
                     endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::poll);
         }
         return tables.computeIfAbsent(
-                        findKey(scope),
+                        key,
                         _ -> new TableInput(
                                 endpoint,
                                 directory,
                                 new InputResources(
-                                        memory, new TimeGrid(ScanReader.computeStepWidth(endpoint.timeouts()), 0)),
+                                        memory,
+                                        new TimeGrid(ScanReader.computeStepWidth(endpoint.timeouts()), 0),
+                                        key.isolation() == null ? this::openIsolatedReader : null),
                                 scope))
                 .openReader(scope, listener);
     }
@@ -100,14 +136,16 @@ public final class InputService implements InputProvider {
                 scope.needsPromptChanges(),
                 scope.selection().filter().listConstrainedColumns().stream()
                         .filter(column -> column != table.streamColumn() && column != table.siteColumn())
-                        .toList());
+                        .toList(),
+                null);
         return tables.containsKey(key)
                         || tables.keySet().stream()
-                                        .filter(other -> other.table().equals(table.name()))
+                                        .filter(other ->
+                                                other.table().equals(table.name()) && other.isolation() == null)
                                         .count()
                                 < MAX_SELECTION_COUNT
                 ? key
-                : new TableKey(table.name(), scope.isUrgent(), scope.needsPromptChanges(), List.of());
+                : new TableKey(table.name(), scope.isUrgent(), scope.needsPromptChanges(), List.of(), null);
     }
 
     private void poll() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
@@ -29,6 +30,7 @@ final class TableReader implements ScanReader {
     private final List<Refusals> refusals;
 
     private final List<ScanRead> pendingReads = new ArrayList<>();
+    private final List<ScanReader> isolatedReaders = new ArrayList<>();
     private long neededFrom = Timestamps.BEGINNING;
     private boolean hasFetched;
 
@@ -170,6 +172,7 @@ final class TableReader implements ScanReader {
     public void close() {
         input.removeReader(this, group, listener);
         List.copyOf(pendingReads).forEach(read -> read.getResult().cancel(false));
+        List.copyOf(isolatedReaders).forEach(ScanReader::close);
     }
 
     private CompletableFuture<InputRows> startRead(ScanRead.Request request, long limit) {
@@ -197,6 +200,44 @@ final class TableReader implements ScanReader {
             read.requestRows();
             input.scheduleFetches();
         }
-        return read.getResult();
+        Function<ScanScope, ScanReader> factory = resources.isolatedReaderFactory();
+        return isComplete || factory == null
+                ? read.getResult()
+                : repeatOnFailure(read.getResult(), request, limit, factory);
+    }
+
+    /** A shared fetch has the columns and streams of other scans, so its exceeding the quota says nothing about this read. */
+    private CompletableFuture<InputRows> repeatOnFailure(
+            CompletableFuture<InputRows> sharedRead,
+            ScanRead.Request request,
+            long limit,
+            Function<ScanScope, ScanReader> factory) {
+        CompletableFuture<InputRows> result = new CompletableFuture<>();
+        Futures.addCallbacks(result, _ -> {}, _ -> sharedRead.cancel(false));
+        Futures.addCallbacks(sharedRead, result::complete, error -> {
+            if (sharedRead.isCancelled()) {
+                result.cancel(false);
+                return;
+            }
+            ScanReader reader = factory.apply(scope);
+            isolatedReaders.add(reader);
+            reader.releaseRowsBefore(request.from());
+            Futures.addCallbacks(
+                    reader.read(
+                            request.from(),
+                            limit,
+                            request.streams(),
+                            request.isCommittedOnly(),
+                            request.isBacklog(),
+                            request.maxRowCount()),
+                    result::complete,
+                    result::completeExceptionally);
+            Runnable closeReader = () -> {
+                isolatedReaders.remove(reader);
+                reader.close();
+            };
+            Futures.addCallbacks(result, _ -> closeReader.run(), _ -> closeReader.run());
+        });
+        return result;
     }
 }

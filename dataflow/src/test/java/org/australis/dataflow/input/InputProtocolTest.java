@@ -9,6 +9,7 @@ import static org.australis.dataflow.input.InputCluster.createSet;
 import static org.australis.dataflow.input.InputCluster.listRows;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -364,6 +365,26 @@ class InputProtocolTest {
 
         assertThat(listRows(local.world.await(narrowRead, SECOND))).hasSize(5);
         assertThat(listRows(local.world.await(wideRead, SECOND))).hasSize(10);
+    }
+
+    @Test
+    void fetchThatExceedsTheQuotaFailsOnlyTheReadWhoseOwnInputExceedsIt() {
+        // A member reads up to 32 MiB for one timestamp, which the rows of one stream fit.
+        int rowCount = 750_000;
+        for (int stream = 0; stream < 2; stream++) {
+            EncodedEntry segment =
+                    createSegment(createSet(stream), 0, 10, Collections.nCopies(rowCount, new Row(0, stream, 1)));
+            cluster.members.forEach(member -> member.commitEntry(segment));
+        }
+        ScanReader wideReader = cluster.openReader();
+        ScanReader narrowReader = cluster.openReader(new Selection(null, List.of(0), RangeFilter.ALL_ROWS), false);
+
+        CompletableFuture<InputRows> wideRead = wideReader.read(0, 10, BOTH_STREAMS, true, true, 100);
+        CompletableFuture<InputRows> narrowRead = narrowReader.read(0, 10, createSet(1), true, true, 100);
+        world.runFor(2 * SECOND);
+
+        assertThat(wideRead.exceptionNow()).hasMessageContaining("exceed the memory quota");
+        assertThat(listRows(narrowRead.resultNow())).hasSize(rowCount);
     }
 
     private static Selection selectValuesUpTo(long maxValue) {
