@@ -24,3 +24,7 @@ Status: open
   `spansOfRepeatedlyLateSitesAtMostDoubleAWholeLabel`, which is expected to fail.
 
 **On the new runtime.** The merging of labels at each stage is deleted. Fetches also send only the changes of a label; the first of a session is still whole. The load above was not measured again.
+
+**Memory.** In N816's burst, 129,715 labels held 3,670,673 spans, because each label had its own copy of every span. A lane's successive labels now share their equal spans and entries,
+so a label adds 4 bytes for each instead of about 90 (`LaneDriverTest.labelsOfARepeatedlyAbsentSiteShareTheirEqualSpans`). The size of a whole label on the wire is unchanged.
+A feed still keeps one label for each change of the absent input until its span is stable. Merging old ones would overstate their absences, which is how K12 lost rows.

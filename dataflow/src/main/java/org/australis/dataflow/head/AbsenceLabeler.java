@@ -3,6 +3,7 @@ package org.australis.dataflow.head;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,9 +103,21 @@ final class AbsenceLabeler {
             }
         }
         return new Label(
-                describeMissingInput(key, namedStreams, namedRuns, from),
-                List.copyOf(spans),
+                shareEqualElements(describeMissingInput(key, namedStreams, namedRuns, from), lastLabel.missing()),
+                shareEqualElements(spans, lastLabel.absentSpans()),
                 index.getMembershipVersion());
+    }
+
+    /** A feed keeps the label of each tentative segment, and successive labels differ in few elements. */
+    private static <T> List<T> shareEqualElements(List<T> elements, List<T> previous) {
+        if (elements.equals(previous)) {
+            return previous;
+        }
+        Map<T, T> instances = new HashMap<>();
+        previous.forEach(element -> instances.put(element, element));
+        return elements.stream()
+                .map(element -> instances.getOrDefault(element, element))
+                .toList();
     }
 
     /** Returns the maximal spans of each stream in the order of their ends. Streams with equal spans share a run. */

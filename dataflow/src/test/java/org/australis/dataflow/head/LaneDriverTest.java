@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -140,6 +143,23 @@ class LaneDriverTest {
                 .hasSizeGreaterThan(100)
                 .extracting(Segment::getLabel)
                 .containsOnly(filter.getNewestLabel());
+    }
+
+    @Test
+    void labelsOfARepeatedlyAbsentSiteShareTheirEqualSpans() {
+        HeadFixture longLookback = new HeadFixture(0, 600 * SECOND);
+        for (int second = 0; second < 100; second += 10) {
+            longLookback.sendLiveRows((second + 5) * SECOND, 0);
+            longLookback.sendLiveRows((second + 10) * SECOND, 0, 1);
+        }
+
+        Set<AbsentSpan> instances = Collections.newSetFromMap(new IdentityHashMap<>());
+        longLookback
+                .listTentativeSegments()
+                .forEach(segment -> instances.addAll(segment.getLabel().absentSpans()));
+
+        assertThat(longLookback.getNewestLabel().absentSpans()).hasSize(10);
+        assertThat(instances).hasSizeLessThanOrEqualTo(2 * Set.copyOf(instances).size());
     }
 
     @Test
