@@ -14,6 +14,12 @@ class LaneMemoryTest {
     private static final String LAG_OF_TEXT = "SELECT CHAR_LENGTH(LAG(LPAD(CAST(amount AS VARCHAR), 1000, 'x'))"
             + " OVER (PARTITION BY amount ORDER BY ts)) AS previous_length FROM readings";
 
+    private static final String THROTTLE_OF_TEXT = """
+            WITH named AS (SELECT ts, LPAD(CAST(amount AS VARCHAR) || CAST(ts AS VARCHAR), 1000, 'x') AS name FROM readings),
+            throttled AS (SELECT * FROM TABLE(THROTTLE(TABLE named PARTITION BY name, DESCRIPTOR(ts), INTERVAL '1' HOUR)))
+            SELECT COUNT(*) AS row_count FROM TABLE(TUMBLE(TABLE throttled, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end""";
+
     /** About 7 MB of state. */
     private static final int KEYS_PER_SECOND = 650;
 
@@ -39,6 +45,21 @@ class LaneMemoryTest {
             script.waitUntilStable(reader, 24);
             assertThat(reader.formatStableValues()).filteredOn("[1000]"::equals).hasSize(14);
         }
+    }
+
+    @Test
+    void snapshotsOfLaterStagesFitTheHeapWithoutEndingTheirOutput() {
+        List<RecordReader> readers = IntStream.range(0, 6)
+                .mapToObj(index ->
+                        script.createQuery("q" + index, "regions = 'r2,r3', placement = 'staged'", THROTTLE_OF_TEXT))
+                .toList();
+        fixture.sendLiveRows(0, 10, KEYS_PER_SECOND / 2, false);
+
+        fixture.sendLiveRows(10, 30, 1, true);
+
+        assertThat(fixture.estimateMaxHeapBytes()).isLessThan(QuotaFixture.HEAP_BYTES * 9 / 16);
+        assertThat(readers)
+                .allSatisfy(reader -> assertThat(reader.getTentativeRows()).hasSizeGreaterThanOrEqualTo(17));
     }
 
     @Test

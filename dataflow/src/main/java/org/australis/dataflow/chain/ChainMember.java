@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -12,7 +13,9 @@ import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.LaneMemory;
 import org.australis.dataflow.step.WakeupTimer;
+import org.australis.engine.StateFootprint;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's part in the lane protocol: it follows the trees that reach it, offers them to its consumers, and may be a head. */
@@ -138,14 +141,26 @@ public final class ChainMember {
         return followers.values().stream().anyMatch(follower -> follower.hasQueuedStepBefore(originNanos));
     }
 
-    public long countStateBytes() {
-        return followers.values().stream()
-                .mapToLong(follower -> follower.getLanes().countStateBytes())
+    /** Returns the memory of the followed lanes beyond {@code stableFootprints}. */
+    public LaneMemory.Usage measureMemory(List<StateFootprint> stableFootprints) {
+        if (followers.isEmpty()) {
+            return LaneMemory.Usage.NONE;
+        }
+        List<StateFootprint> footprints = new ArrayList<>(stableFootprints);
+        long stableEnd = StateFootprint.countBytes(footprints);
+        followers.values().forEach(follower -> follower.getLanes().collectLaneFootprints(footprints));
+        long laneEnd = StateFootprint.countBytes(footprints);
+        followers.values().forEach(follower -> follower.getLanes().collectSnapshotFootprints(footprints));
+        long reservedBytes = followers.values().stream()
+                .mapToLong(follower -> follower.getLanes().getReservedBytes())
                 .sum();
+        return new LaneMemory.Usage(
+                laneEnd - stableEnd, 0, StateFootprint.countBytes(footprints) - laneEnd + reservedBytes);
     }
 
-    /** Frees {@link #countStateBytes}. */
+    /** Frees the memory of {@link #measureMemory}. */
     public void refuseTrees() {
+        head.abandonMainTree();
         followers.values().forEach(follower -> follower.refuseTree("the node lacks memory"));
     }
 
@@ -241,6 +256,11 @@ public final class ChainMember {
             newDemand = newDemand.addDemand(LaneMessage.Demand.ALL_TREES);
         }
 
+        if (!followers.values().stream()
+                .filter(TreeFollower::isViable)
+                .allMatch(follower -> follower.getLanes().tryReserveSnapshot())) {
+            newDemand = newDemand.addDemand(LaneMessage.Demand.NO_SNAPSHOTS);
+        }
         for (LaneReceiver receiver : inputs.getReceivers()) {
             receiver.setDemand(newDemand);
         }

@@ -100,6 +100,7 @@ final class DemandRule {
                 requests,
                 hasLackedHistory,
                 needsHistory,
+                false,
                 isLate ? reportedFrontier : Timestamps.BEGINNING);
     }
 

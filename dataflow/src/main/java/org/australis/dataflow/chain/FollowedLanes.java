@@ -18,7 +18,7 @@ import org.australis.dataflow.stage.BufferedPipeline;
 import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.FragmentProgram;
-import org.australis.engine.Pipeline;
+import org.australis.engine.StateFootprint;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,11 @@ final class FollowedLanes {
     private static final class Lane {
         final BufferedPipeline pipeline;
         Label label = Label.STABLE;
-        long stateBytes;
+
+        /** As of the end of the last step or of the fork. A worker may be using the pipeline. */
+        List<StateFootprint> footprints = List.of();
+
+        boolean hasStepped;
 
         /** The output that ends at the cursor, if it awaits confirmation. */
         @Nullable
@@ -39,6 +43,18 @@ final class FollowedLanes {
 
         Lane(BufferedPipeline pipeline) {
             this.pipeline = pipeline;
+            measureState();
+        }
+
+        void measureState() {
+            footprints = new ArrayList<>(1);
+            pipeline.collectFootprint(footprints);
+        }
+
+        long estimateForkBytes() {
+            return footprints.stream()
+                    .mapToLong(StateFootprint::getMutableBytes)
+                    .sum();
         }
     }
 
@@ -56,6 +72,9 @@ final class FollowedLanes {
     private long frontier = Timestamps.BEGINNING;
     private Label newestLabel = Label.STABLE;
     private boolean isNewestOutputLate;
+
+    /** The memory for the next snapshot, which the head takes without asking. */
+    private long reservedBytes;
 
     /** Whether the stable lane has passed output before the head confirmed it, and so waited for nothing. */
     private boolean isConfirmationLate;
@@ -93,8 +112,47 @@ final class FollowedLanes {
         return isNewestOutputLate && frontier < Timestamps.add(stableFrontier, Timeliness.MAX_AWAITED_BACKLOG);
     }
 
-    long countStateBytes() {
-        return lanes.values().stream().mapToLong(lane -> lane.stateBytes).sum();
+    /** Adds the states that the output needs. The root takes no memory of its own until the stable lane has left it. */
+    void collectLaneFootprints(List<StateFootprint> footprints) {
+        lanes.forEach((number, lane) -> {
+            if (number == LaneEvent.STABLE_ROOT
+                    ? lane.pipeline.getCursor() != replica.getStableState().getCursor()
+                    : lane.hasStepped) {
+                footprints.addAll(lane.footprints);
+            }
+        });
+        for (PendingOutput output : pendingOutputs) {
+            if (!output.getFinalFootprints().isEmpty()
+                    && lanes.values().stream().noneMatch(lane -> output.equals(lane.lastOutput))) {
+                footprints.addAll(output.getFinalFootprints());
+            }
+        }
+    }
+
+    /** Adds the states of the other lanes, which have never stepped. */
+    void collectSnapshotFootprints(List<StateFootprint> footprints) {
+        lanes.forEach((number, lane) -> {
+            if (number != LaneEvent.STABLE_ROOT && !lane.hasStepped) {
+                footprints.addAll(lane.footprints);
+            }
+        });
+    }
+
+    long getReservedBytes() {
+        return reservedBytes;
+    }
+
+    /** Returns whether the node has set aside the memory for a copy of any lane. */
+    boolean tryReserveSnapshot() {
+        if (findPendingRootTime() != Timestamps.END) {
+            return false;
+        }
+        long byteCount =
+                lanes.values().stream().mapToLong(Lane::estimateForkBytes).max().orElse(0);
+        boolean isReserved = byteCount <= reservedBytes
+                || context.resources().memory().tryReserveSnapshot(byteCount - reservedBytes);
+        reservedBytes = isReserved ? byteCount : 0;
+        return isReserved;
     }
 
     /** Returns the time at which the stable lane must stop for {@link #tryCopyRoot}, or {@code Timestamps.END}. */
@@ -119,13 +177,16 @@ final class FollowedLanes {
     /** Returns the event for the next stage. The future must complete before the next call. */
     CompletableFuture<LaneEvent> applyEvent(LaneEvent event) {
         switch (event) {
-            case LaneEvent.Fork fork ->
-                lanes.put(
-                        fork.lane(),
-                        new Lane(
-                                fork.parent() == LaneEvent.EMPTY_STATE
-                                        ? new BufferedPipeline(program, null, Math.max(fork.time(), program.start()))
-                                        : getLane(fork.parent()).pipeline.createFork()));
+            case LaneEvent.Fork fork -> {
+                BufferedPipeline pipeline = fork.parent() == LaneEvent.EMPTY_STATE
+                        ? new BufferedPipeline(program, null, Math.max(fork.time(), program.start()))
+                        : tryForkState(getLane(fork.parent()));
+                if (pipeline == null) {
+                    return CompletableFuture.failedFuture(new AustralisException(
+                            AustralisException.Code.LIMIT_EXCEEDED, "the node lacks memory for a copy of its state"));
+                }
+                lanes.put(fork.lane(), new Lane(pipeline));
+            }
             case LaneEvent.Discard discard -> lanes.remove(discard.lane());
             case LaneEvent.Confirm confirm -> {
                 isConfirmationLate &= confirm.to() <= replica.getStableState().getOutputFrontier();
@@ -145,10 +206,22 @@ final class FollowedLanes {
     void close() {
         runner.cancelChunk();
         lanes.clear();
+        reservedBytes = 0;
         rejectPendingOutputs();
     }
 
+    /** Returns null if the node lacks the memory. */
+    private @Nullable BufferedPipeline tryForkState(Lane lane) {
+        long byteCount = lane.estimateForkBytes() - reservedBytes;
+        if (byteCount > 0 && !context.resources().memory().tryReserveForemostLane(byteCount)) {
+            return null;
+        }
+        reservedBytes = 0;
+        return lane.pipeline.createFork();
+    }
+
     private CompletableFuture<LaneEvent> beginStep(Lane lane, LaneEvent.Step step) {
+        lane.hasStepped = true;
         if (step.newLabel() != null) {
             lane.label = step.newLabel()
                     .withEntries(tree.route().omittedFragments().stream()
@@ -162,7 +235,7 @@ final class FollowedLanes {
 
         boolean isConfirmable = !step.isWarmUp() && lane.label.isComplete() && needsConfirmation(lane, step);
         if (lane.lastOutput != null) {
-            lane.lastOutput.setFinalState(isConfirmable ? null : lane.pipeline.createFork());
+            lane.lastOutput.setFinalState(isConfirmable ? null : tryForkState(lane), lane.footprints);
             lane.lastOutput = null;
         }
         List<LaneEvent.Rows> input = new ArrayList<>();
@@ -216,9 +289,9 @@ final class FollowedLanes {
                         return continueStep(lane, step, List.of(), isConfirmable);
                     });
         }
-        lane.stateBytes = lane.pipeline.measurePipeline(Pipeline::estimateStateBytes);
+        lane.measureState();
         if (lane.lastOutput != null) {
-            lane.lastOutput.setFinalState(lane.pipeline);
+            lane.lastOutput.setFinalState(lane.pipeline, lane.footprints);
         }
 
         if (!step.isWarmUp() && step.to() >= frontier) {

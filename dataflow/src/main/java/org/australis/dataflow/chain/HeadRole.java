@@ -41,7 +41,7 @@ final class HeadRole {
     /** The tree that was started when the stable lane became late. It runs without demand while that lasts. */
     private @Nullable OwnTree mainTree;
 
-    /** Whether the main tree has ended because the last stage could not follow it. */
+    /** Whether the main tree has ended because the last stage could not follow it, or for lack of memory. */
     private boolean isMainTreeAbandoned;
 
     private boolean isStartPending;
@@ -88,6 +88,8 @@ final class HeadRole {
             boolean isSuspended = own.suspension.checkSuspension(demand, condition.lacksInput(), now);
             own.driver.setDemand(
                     !isSuspended && (isUsed || isRequested || (isMain && !(isLate && trees.size() > 1))),
+                    // The demand is that of every stage only once the last one uses the tree.
+                    isUsed && !demand.refusesSnapshots(),
                     demand.resultFrontier());
         }
         closeTrees(own -> !own.equals(mainTree) && now - own.lastUseNanos > demandTimeoutNanos);
@@ -105,6 +107,12 @@ final class HeadRole {
 
     void resumeSteps() {
         trees.forEach(own -> own.driver.resumeSteps());
+    }
+
+    /** Keeps the main tree from starting again, since it would take the same memory. */
+    void abandonMainTree() {
+        isMainTreeAbandoned |= mainTree != null;
+        mainTree = null;
     }
 
     void close() {

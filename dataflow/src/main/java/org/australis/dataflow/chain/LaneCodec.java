@@ -57,6 +57,7 @@ final class LaneCodec {
                         reader.readList(Route::read),
                         reader.readBoolean(),
                         reader.readBoolean(),
+                        reader.readBoolean(),
                         reader.readLong());
             case ACKNOWLEDGEMENT ->
                 new LaneMessage.Acknowledgement(
@@ -89,6 +90,7 @@ final class LaneCodec {
                 writer.writeList(demand.requests(), (_, route) -> route.write(writer));
                 writer.writeBoolean(demand.needsAllTrees());
                 writer.writeBoolean(demand.needsHistory());
+                writer.writeBoolean(demand.refusesSnapshots());
                 writer.writeLong(demand.resultFrontier());
             }
             case LaneMessage.Acknowledgement acknowledgement -> {

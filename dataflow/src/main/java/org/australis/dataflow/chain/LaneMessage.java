@@ -18,6 +18,7 @@ sealed interface LaneMessage {
      * @param requests the routes on which they need a new tree with an empty root
      * @param needsAllTrees whether the producers must also run the trees of the other chains
      * @param needsHistory whether they have only trees with an empty root, and their stable output stands still
+     * @param refusesSnapshots whether some stage up to the last lacks the memory for another snapshot
      * @param resultFrontier just after a recent stable frontier of the last stage while that is late, or else {@code BEGINNING}
      */
     record Demand(
@@ -26,14 +27,20 @@ sealed interface LaneMessage {
             List<Route> requests,
             boolean needsAllTrees,
             boolean needsHistory,
+            boolean refusesSnapshots,
             long resultFrontier)
             implements LaneMessage {
-        static final Demand NONE = new Demand(List.of(), List.of(), List.of(), false, false, Timestamps.BEGINNING);
+        static final Demand NONE =
+                new Demand(List.of(), List.of(), List.of(), false, false, false, Timestamps.BEGINNING);
 
-        static final Demand ALL_TREES = new Demand(List.of(), List.of(), List.of(), true, false, Timestamps.BEGINNING);
+        static final Demand ALL_TREES =
+                new Demand(List.of(), List.of(), List.of(), true, false, false, Timestamps.BEGINNING);
+
+        static final Demand NO_SNAPSHOTS =
+                new Demand(List.of(), List.of(), List.of(), false, false, true, Timestamps.BEGINNING);
 
         static Demand createRequest(List<Route> routes) {
-            return new Demand(List.of(), List.of(), routes, false, false, Timestamps.BEGINNING);
+            return new Demand(List.of(), List.of(), routes, false, false, false, Timestamps.BEGINNING);
         }
 
         boolean isResultLate() {
@@ -50,6 +57,7 @@ sealed interface LaneMessage {
                             .toList(),
                     needsAllTrees || other.needsAllTrees,
                     needsHistory || other.needsHistory,
+                    refusesSnapshots || other.refusesSnapshots,
                     Math.max(resultFrontier, other.resultFrontier));
         }
 

@@ -15,7 +15,7 @@ public interface LocalReplica {
         long getRootTime();
 
         /** The lanes pause unless {@code isNeeded}. {@code resultFrontier} is that of the demand. */
-        void setDemand(boolean isNeeded, long resultFrontier);
+        void setDemand(boolean isNeeded, boolean allowsSnapshots, long resultFrontier);
 
         /** Continues if the log has become writable. */
         void resumeSteps();

@@ -1,8 +1,10 @@
 package org.australis.dataflow.chain;
 
+import java.util.List;
 import org.australis.dataflow.input.Provenance;
 import org.australis.dataflow.stage.BufferedPipeline;
 import org.australis.engine.Pipeline;
+import org.australis.engine.StateFootprint;
 import org.jspecify.annotations.Nullable;
 
 /** Output of a followed lane that lacked no input. It equals the stable output if the head confirms it. */
@@ -21,6 +23,8 @@ public final class PendingOutput implements Provenance {
     /** The lane's operators while they are idle at the end of this output, or a copy of them. */
     private @Nullable BufferedPipeline finalState;
 
+    private List<StateFootprint> finalFootprints = List.of();
+
     PendingOutput(int lane, long from, long to) {
         this.lane = lane;
         this.from = from;
@@ -37,7 +41,7 @@ public final class PendingOutput implements Provenance {
         return state != State.REJECTED;
     }
 
-    /** Returns the state at the end of this output, or null if the lane has continued with further pending output. */
+    /** Returns the state at the end of this output, or null if the lane has continued without leaving a copy. */
     public @Nullable Pipeline forkFinalState() {
         return finalState == null ? null : finalState.getPipeline().fork();
     }
@@ -50,8 +54,13 @@ public final class PendingOutput implements Provenance {
         return from;
     }
 
-    void setFinalState(@Nullable BufferedPipeline pipeline) {
+    void setFinalState(@Nullable BufferedPipeline pipeline, List<StateFootprint> footprints) {
         finalState = pipeline;
+        finalFootprints = pipeline == null ? List.of() : footprints;
+    }
+
+    List<StateFootprint> getFinalFootprints() {
+        return finalFootprints;
     }
 
     /** Rejects this output unless {@code confirmation} covers it. Null stands for none. */

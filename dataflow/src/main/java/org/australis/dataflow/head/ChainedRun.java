@@ -165,11 +165,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     @Override
     public LaneMemory.Usage measureTentativeState() {
-        return new LaneMemory.Usage(
-                member.countStateBytes()
-                        + trees.stream().mapToLong(ScanLanes::countStateBytes).sum(),
-                0,
-                0);
+        return member.measureMemory(states.getStableState().getFootprints())
+                .add(new LaneMemory.Usage(
+                        trees.stream().mapToLong(ScanLanes::countStateBytes).sum(), 0, 0));
     }
 
     @Override

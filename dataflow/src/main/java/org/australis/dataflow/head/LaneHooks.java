@@ -14,6 +14,11 @@ interface LaneHooks {
         return true;
     }
 
+    /** Returns whether the other fragments have the memory for their part of a snapshot. */
+    default boolean allowsSnapshots() {
+        return true;
+    }
+
     /** Returns for how long before the earliest lane the node keeps the rows, for a lane that another fragment may request. */
     default long getWarmUpDuration() {
         return 0;

@@ -143,7 +143,9 @@ final class LaneStates implements LaneSet.Listener {
     @Override
     public boolean trySnapshot(Lane lane, Lane snapshot) {
         LaneState state = getState(lane);
-        if (executor.isRunning(state) || !memory.tryReserveSnapshot(estimateForkBytes(state))) {
+        if (executor.isRunning(state)
+                || !hooks.allowsSnapshots()
+                || !memory.tryReserveSnapshot(estimateForkBytes(state))) {
             return false;
         }
         statesByLane.put(

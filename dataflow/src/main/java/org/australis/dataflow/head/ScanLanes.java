@@ -45,6 +45,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private long outputFrontier = Timestamps.BEGINNING;
     private long resultFrontier = Timestamps.BEGINNING;
     private boolean isNeeded;
+    private boolean allowsSnapshots;
     private boolean isPaused;
     private boolean isClosed;
 
@@ -116,9 +117,15 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     }
 
     @Override
-    public void setDemand(boolean newIsNeeded, long frontier) {
+    public void setDemand(boolean newIsNeeded, boolean newAllowsSnapshots, long frontier) {
+        allowsSnapshots = newAllowsSnapshots;
         isNeeded = newIsNeeded;
         resultFrontier = frontier;
+    }
+
+    @Override
+    public boolean allowsSnapshots() {
+        return allowsSnapshots;
     }
 
     @Override

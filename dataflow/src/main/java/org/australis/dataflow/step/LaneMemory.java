@@ -19,7 +19,7 @@ public final class LaneMemory {
             return foremostBytes + trailingBytes + snapshotBytes;
         }
 
-        Usage add(Usage other) {
+        public Usage add(Usage other) {
             return new Usage(
                     foremostBytes + other.foremostBytes,
                     trailingBytes + other.trailingBytes,

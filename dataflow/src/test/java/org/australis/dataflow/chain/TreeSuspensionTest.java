@@ -41,7 +41,13 @@ class TreeSuspensionTest {
             nowNanos += SECOND;
             List<Long> ids = List.of(TREE.id());
             LaneMessage.Demand demand = new LaneMessage.Demand(
-                    ids, isTimely ? ids : List.of(), List.of(), false, false, resultFrontier.applyAsLong(nowNanos));
+                    ids,
+                    isTimely ? ids : List.of(),
+                    List.of(),
+                    false,
+                    false,
+                    false,
+                    resultFrontier.applyAsLong(nowNanos));
             isSuspended = suspension.checkSuspension(demand, lacksInput, nowNanos);
         }
         return isSuspended;
