@@ -1,21 +1,28 @@
 # N424: `publish` waited forever behind a hanging transaction
 
-Status: open
+Status: fixed
 
 A model saw 1 of about 60 publishers hang in `StateTopic.loadState`. It was reproduced with 30 transactional producers and one broker of Kafka 4.4.0 that was paused for 65 s and then killed.
 
 **Cause.** A fault of the broker. Its transaction log had `PrepareCommit` from before the pause and `CompleteCommit` from after the restart, but neither partition had a marker. The
 transaction stayed open in both, and no consumer could read past it.
 
-**Fix.** While the state cannot be read, `HangingTransactions` looks for an open transaction of an earlier epoch. If no partition has its marker, it aborts it everywhere. Records and
-state vanish together, so they are published once, whatever the coordinator had decided.
+**First fixes.** A transaction that had no marker at all was aborted. One whose marker only an output partition lacked was aborted or left for the next commit, by the offsets in the state.
+That left three cases, since Kafka's clients can write only an abort marker: the state alone lacks the marker (`publish` failed); the next transaction aborts, and its marker covers the
+committed one (records were lost, or repeated if it was the state's); and Kafka before 4.0, whose epochs do not show a marker.
 
-**Still open.** If only some partitions lack the marker, the outcome must equal that of the others. The coordinator has forgotten it, and Kafka's clients can write only an abort marker. Before transaction
-version 2, the epochs do not tell whether a marker exists. `publish` then fails and names the offset, where it hung.
+**Fix.**
 
-**A marker that only the output topic lacks** was not detected, and the next commit there made aborted records visible. That was reproduced by
-removing an abort marker. Aborting every such transaction would lose committed records, and the epochs give the outcome only for the last one. The state
-now holds the offsets of its output, which costs one more round trip per transaction. A committed one is left for the next commit in its partition; if
-that transaction aborts instead, the abort marker covers both. `aTransactionThatLacksOnlyTheMarkerOfItsOutputKeepsItsOutcome` tests both outcomes.
+- No transaction begins until the previous one has its markers. So a partition has at most one hanging transaction, and no later marker decides it.
+- The state holds the exact offsets of its output (version 5). If the state hangs, it is read uncommitted, and a `read_committed` read of one of these offsets gives the outcome.
+- A committed part is copied under the transactional id `ID.repair`, and only then aborted. A crash aborts only the copy. A repeated copy of the state replaces the first, and a copy of output commits with a state that names its offsets.
 
-**Tests.** `PublishTimeoutTest.aTransactionWhoseMarkersKafkaHasLostIsAborted`, and `aTransactionThatLacksOnlyTheMarkerOfItsStateIsCommitted`, which is expected to fail.
+**Rejected.** Committing the hanging part with a new transaction of the same id: a crash in that transaction aborts both.
+
+**Cost.** Two more round trips per transaction, and 1 s if another producer holds a transaction open in one of the partitions.
+
+**Not covered.** A transaction that an earlier release left hanging fails with its offset. So that the repair is not recursive, a marker that the broker loses from the copy itself, or at a change of the producer id, is not
+repaired: consumers or `publish` wait there until an operator aborts it.
+
+**Tests.** In `PublishTimeoutTest`: `aTransactionWhoseMarkersKafkaHasLostIsAborted`, `aTransactionThatLacksOnlyTheMarkerOfItsStateIsCommitted`, `aTransactionThatLacksOnlyTheMarkerOfItsOutputKeepsItsOutcome`
+and `anAbortDoesNotCoverTheCommittedTransactionWhoseMarkerIsLost`.

@@ -3,8 +3,11 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,9 +17,11 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +70,32 @@ class PublishStateTest extends SingleNodeFixture {
         assertThat(describePartition("created.australis-state").replicas()).hasSize(2);
         assertThat(fetchSettings("created.australis-state", "min.insync.replicas", "flush.messages"))
                 .containsExactly("2", "1");
+    }
+
+    @Test
+    @Order(1)
+    void stateOfVersion4Continues() throws Exception {
+        createTable("upgraded", 1);
+        broker.createTopic(new NewTopic("upgraded", Map.of(0, List.of(1))));
+        broker.createTopic(new NewTopic("upgraded.australis-state", Map.of(0, List.of(1)))
+                .configs(Map.of("cleanup.policy", "compact")));
+        runWithInput(formatRows("1,1,1", "3,1,3"), "ingest", "upgraded", "--close")
+                .assertSuccess();
+        byte[] position = ByteBuffer.allocate(Long.BYTES)
+                .putLong(Timestamps.fromInstant(Instant.parse(formatTime(2))))
+                .array();
+        String state = """
+                {"version":4,"query":"upgraded_rows","topic":"upgraded","changes":false,"index":0,"state":"%s",
+                 "first_id":0,"is_initial":false,"part":0,"output_offsets":{"0":0}}""".formatted(Base64.getEncoder().encodeToString(position));
+        try (var producer = broker.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>("upgraded.australis-state", "0 upgraded.australis.upgraded_rows", state))
+                    .get();
+        }
+
+        assertThat(runCommand("publish", "upgraded_rows", "--topic=upgraded", config)
+                        .assertSuccess()
+                        .errors())
+                .contains("publishing from " + formatTime(2), "published 1 records");
     }
 
     @Test

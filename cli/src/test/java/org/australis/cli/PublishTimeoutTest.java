@@ -11,7 +11,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -26,25 +29,30 @@ import org.apache.kafka.clients.producer.ProducerInterceptor;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code publish} that is stopped before its first record, or suspended until Kafka has aborted its transaction. */
 @Timeout(120)
 class PublishTimeoutTest extends SingleNodeFixture {
 
-    private static final AtomicBoolean HAS_OUTPUT = new AtomicBoolean();
+    private static final int ALL_BUT_LAST_BATCH = Integer.MAX_VALUE;
     private static final AtomicReference<Callable<?>> SUSPENSION = new AtomicReference<>();
+    private static final AtomicReference<Callable<?>> CONSUMER_CREATION_ACTION = new AtomicReference<>();
+    private static final AtomicBoolean HAS_UNRESOLVED_BROKER = new AtomicBoolean();
     private static KafkaBroker broker;
 
     /** Runs {@link #SUSPENSION} once, before the last record of a transaction. The state topic's consumer loads it too. */
     public static final class SuspendingInterceptor
             implements ProducerInterceptor<byte[], byte[]>, ConsumerInterceptor<byte[], byte[]> {
+        private boolean isRepairProducer;
+        private boolean hasOutput;
+
         @Override
         public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
             return records;
@@ -56,7 +64,8 @@ class PublishTimeoutTest extends SingleNodeFixture {
         @Override
         public ProducerRecord<byte[], byte[]> onSend(ProducerRecord<byte[], byte[]> record) {
             boolean isState = record.topic().endsWith("-state");
-            Callable<?> suspension = HAS_OUTPUT.getAndSet(!isState) && isState ? SUSPENSION.getAndSet(null) : null;
+            Callable<?> suspension = hasOutput && isState && !isRepairProducer ? SUSPENSION.getAndSet(null) : null;
+            hasOutput = !isState;
             if (suspension != null) {
                 assertThatCode(suspension::call).doesNotThrowAnyException();
             }
@@ -67,7 +76,17 @@ class PublishTimeoutTest extends SingleNodeFixture {
         public void onAcknowledgement(RecordMetadata metadata, Exception exception) {}
 
         @Override
-        public void configure(Map<String, ?> settings) {}
+        public void configure(Map<String, ?> settings) {
+            isRepairProducer = String.valueOf(settings.get("transactional.id")).endsWith(".repair");
+            if (HAS_UNRESOLVED_BROKER.getAndSet(false)) {
+                throw new ConfigException("No resolvable bootstrap urls given in bootstrap.servers");
+            }
+            Callable<?> action =
+                    settings.containsKey("isolation.level") ? CONSUMER_CREATION_ACTION.getAndSet(null) : null;
+            if (action != null) {
+                assertThatCode(action::call).doesNotThrowAnyException();
+            }
+        }
 
         @Override
         public void close() {}
@@ -87,6 +106,57 @@ class PublishTimeoutTest extends SingleNodeFixture {
     void anExpiredTransactionIsRepeated() throws Exception {
         SUSPENSION.set(() -> waitForAbort("expired"));
         assertThat(publishRow("expired").assertSuccess().errors()).contains("retrying", "published 1 records");
+    }
+
+    @Test
+    void aBrokerNameThatDoesNotResolveInAnOutageIsRetried() throws Exception {
+        SUSPENSION.set(() -> {
+            HAS_UNRESOLVED_BROKER.set(true);
+            return waitForAbort("unresolved");
+        });
+        assertThat(publishRow("unresolved").assertSuccess().errors())
+                .contains("Failed to construct kafka producer; retrying", "published 1 records");
+    }
+
+    @Test
+    void aPublisherThatIsReplacedWhileItLoadsItsStateAbortsNothing() throws Exception {
+        try (KafkaProducer<String, String> successor = broker.createProducer(Map.of("transactional.id", "fenced"))) {
+            CONSUMER_CREATION_ACTION.set(() -> {
+                successor.initTransactions();
+                successor.beginTransaction();
+                return successor
+                        .send(new ProducerRecord<>("fenced", "record of the successor"))
+                        .get();
+            });
+            publishRow("fenced").assertFailure("another publisher has taken over");
+            successor.commitTransaction();
+        }
+        assertThat(readFirstValues("fenced")).containsExactly("record of the successor");
+    }
+
+    /** The two cases share one restart of the broker. Each publisher keeps running, and its next transaction would time out. */
+    @Test
+    void anAbortDoesNotCoverTheCommittedTransactionWhoseMarkerIsLost() throws Exception {
+        Map<String, Future<CommandResult>> publishers = new TreeMap<>();
+        for (String name : List.of("lost_output", "lost_state")) {
+            createTable(name, 1);
+            broker.createTopic(name, 1);
+            runCommand("ingest", name, writeFile("1,1,10"), "--until", formatTime(2))
+                    .assertSuccess();
+            Object[] command = createSuspendableCommand(name);
+            publishers.put(name, CompletableFuture.supplyAsync(() -> runCommand(command), Thread::startVirtualThread));
+            assertThat(readFirstValues(name)).hasSize(1);
+            waitForState(name, TransactionState.COMPLETE_COMMIT);
+        }
+        truncateLogs(Map.of("lost_output", ALL_BUT_LAST_BATCH, "lost_state.australis-state", ALL_BUT_LAST_BATCH));
+
+        for (Map.Entry<String, Future<CommandResult>> publisher : publishers.entrySet()) {
+            String name = publisher.getKey();
+            SUSPENSION.set(() -> waitForAbort(name));
+            runCommand("ingest", name, writeFile("3,1,30"), "--close").assertSuccess();
+            publisher.getValue().get().assertSuccess();
+            assertThat(readFirstValues(name)).hasSize(2).doesNotHaveDuplicates();
+        }
     }
 
     @Test
@@ -208,7 +278,6 @@ class PublishTimeoutTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N424", withExceptions = AssertionError.class)
     void aTransactionThatLacksOnlyTheMarkerOfItsStateIsCommitted() throws Exception {
         assertPublishedAfterLostMarkers("partial", Map.of("partial.australis-state", 3));
     }
@@ -278,7 +347,11 @@ class PublishTimeoutTest extends SingleNodeFixture {
             ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(log));
             int size = 0;
             for (int batch = 0; batch < entry.getValue(); batch++) {
-                size += Long.BYTES + Integer.BYTES + bytes.getInt(size + Long.BYTES);
+                int end = size + Long.BYTES + Integer.BYTES + bytes.getInt(size + Long.BYTES);
+                if (entry.getValue() == ALL_BUT_LAST_BATCH && end == bytes.limit()) {
+                    break;
+                }
+                size = end;
             }
             Files.write(log, Arrays.copyOf(bytes.array(), size));
         }
@@ -300,12 +373,17 @@ class PublishTimeoutTest extends SingleNodeFixture {
         createTable(name, 1);
         broker.createTopic(name, 1);
         runCommand("ingest", name, writeFile("1,1,10"), "--close").assertSuccess();
+        return runCommand(createSuspendableCommand(name));
+    }
+
+    private static Object[] createSuspendableCommand(String name) throws Exception {
         Path configFile = Files.writeString(
                 directory.resolve(name + ".properties"),
                 Files.readString(broker.getConfigFile()) + "transaction.timeout.ms=3000\ninterceptor.classes="
                         + SuspendingInterceptor.class.getName() + "\n");
-        return runCommand(
-                "publish", name + "_rows", "--topic", name, "--transactional-id", name, "--kafka-config", configFile);
+        return new Object[] {
+            "publish", name + "_rows", "--topic", name, "--transactional-id", name, "--kafka-config", configFile
+        };
     }
 
     private static TransactionState waitForAbort(String transactionalId) throws Exception {

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
@@ -33,6 +32,9 @@ public final class KafkaPublisher {
     private static final long IDLE_COMMIT_INTERVAL_NANOS = 10 * Timestamps.SECOND;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    /** The Kafka clients of one attempt. */
+    private record Connection(TransactionWriter writer, HangingTransactions transactions) {}
 
     private final AustralisClient client;
     private final KafkaOutput output;
@@ -70,22 +72,26 @@ public final class KafkaPublisher {
 
     private void publishWithRetries() throws InterruptedException {
         while (true) {
-            KafkaProducer<byte[], byte[]> producer = null;
-            try {
-                producer = output.settings().createProducer(output.transactionalId());
-                producer.initTransactions();
+            try (TransactionWriter writer = new TransactionWriter(output.settings(), output.transactionalId());
+                    HangingTransactions transactions = new HangingTransactions(output)) {
                 hasConnected = true;
-                List<byte[]> state = stateTopic.loadState();
+                Connection connection = new Connection(writer, transactions);
+                List<byte[]> state;
+                try (TransactionRepairer repairer =
+                        new TransactionRepairer(output, stateTopic, transactions, messages)) {
+                    state = repairer.loadRepairedState();
+                }
                 EventEncoder encoder = createEncoder(state);
                 // An earlier --from corrects the stored one while nothing is published. A later one would skip rows.
                 if (state.isEmpty()
                         || (stateTopic.isInitial()
                                 && output.from() != Timestamps.BEGINNING
                                 && output.from() < encoder.getResumeTime())) {
-                    publishFromStart(producer, state.isEmpty() ? new byte[0] : state.getFirst());
+                    publishFromStart(connection, state.isEmpty() ? new byte[0] : state.getFirst());
                 } else {
-                    publishUntilDrop(producer, encoder);
+                    publishUntilDrop(connection, encoder);
                 }
+                transactions.waitForMarkers(writer.getLastRanges());
                 messages.accept("the output has ended; published " + committedRecordCount + " records");
                 return;
             } catch (KafkaException exception) {
@@ -95,9 +101,6 @@ public final class KafkaPublisher {
                 messages.accept("Kafka: " + exception.getMessage() + "; retrying");
             } finally {
                 transactionNanos = null;
-                if (producer != null) {
-                    producer.close(Duration.ZERO);
-                }
             }
             Thread.sleep(RETRY_DELAY);
         }
@@ -110,23 +113,23 @@ public final class KafkaPublisher {
     }
 
     /** Stores {@code --from}, and restores {@code previousState} if the record does not reach back to it. */
-    private void publishFromStart(KafkaProducer<byte[], byte[]> producer, byte[] previousState) {
+    private void publishFromStart(Connection connection, byte[] previousState) throws InterruptedException {
         EventEncoder encoder = createEncoder(List.of());
-        commitRecords(producer, List.of(), encoder.saveState(), true);
+        commitRecords(connection, List.of(), encoder.saveState(), true);
         try {
-            publishUntilDrop(producer, encoder);
+            publishUntilDrop(connection, encoder);
         } catch (AustralisException exception) {
             if (exception.code() == AustralisException.Code.NOT_FOUND && !hasAdvanced) {
-                commitRecords(producer, List.of(), new EventEncoder.StateEntry(0, previousState), true);
+                commitRecords(connection, List.of(), new EventEncoder.StateEntry(0, previousState), true);
             }
             throw exception;
         }
     }
 
     /** A drop ends the output. After a purge, the last rows may be unpublished, and describing the query fails too. */
-    private void publishUntilDrop(KafkaProducer<byte[], byte[]> producer, EventEncoder encoder) {
+    private void publishUntilDrop(Connection connection, EventEncoder encoder) throws InterruptedException {
         try {
-            publishEvents(producer, encoder);
+            publishEvents(connection, encoder);
         } catch (QueryDroppedException exception) {
             QueryDescription query = client.describeQuery(output.query());
             if (query.firstId() != stateTopic.getFirstId()) {
@@ -134,7 +137,7 @@ public final class KafkaPublisher {
             }
             List<EventEncoder.Message> records = encoder.encodeDrop(query);
             if (!records.isEmpty()) {
-                commitRecords(producer, records, encoder.saveState(), false);
+                commitRecords(connection, records, encoder.saveState(), false);
             }
             if (!exception.isRecordComplete()) {
                 throw exception;
@@ -143,7 +146,7 @@ public final class KafkaPublisher {
     }
 
     /** A transaction ends before each wait for an event, since consumers cannot read past an open one. */
-    private void publishEvents(KafkaProducer<byte[], byte[]> producer, EventEncoder encoder) {
+    private void publishEvents(Connection connection, EventEncoder encoder) throws InterruptedException {
         if (encoder.getResumeTime() == Timestamps.END && queryId <= stateTopic.getFirstId()) {
             return;
         }
@@ -161,7 +164,7 @@ public final class KafkaPublisher {
             if (!records.isEmpty()
                     || encoder.getResumeTime() == Timestamps.END
                     || (hasAdvanced && System.nanoTime() - commitNanos >= IDLE_COMMIT_INTERVAL_NANOS)) {
-                commitRecords(producer, records, encoder.saveState(), false);
+                commitRecords(connection, records, encoder.saveState(), false);
                 subscriber.setResumePosition(encoder.getResumeTime());
                 commitNanos = System.nanoTime();
             }
@@ -190,27 +193,26 @@ public final class KafkaPublisher {
         return records;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send has failed.
     private void commitRecords(
-            KafkaProducer<byte[], byte[]> producer,
-            List<EventEncoder.Message> records,
-            EventEncoder.StateEntry state,
-            boolean isInitial) {
+            Connection connection, List<EventEncoder.Message> records, EventEncoder.StateEntry state, boolean isInitial)
+            throws InterruptedException {
+        TransactionWriter writer = connection.writer();
+        // Where the previous transaction lacks its marker, an abort of this one would cover both.
+        connection.transactions().waitForMarkers(writer.getLastRanges());
+        List<OffsetRange> previousRanges = writer.getLastRanges().entrySet().stream()
+                .filter(entry -> entry.getKey().topic().equals(output.topic()))
+                .flatMap(entry -> entry.getValue().stream())
+                .toList();
         transactionNanos = System.nanoTime();
-        producer.beginTransaction();
-        for (EventEncoder.Message message : records) {
-            producer.send(
-                    new ProducerRecord<>(
-                            output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()),
-                    (metadata, error) -> {
-                        if (error == null) {
-                            stateTopic.recordOutputOffset(metadata);
-                        }
-                    });
-        }
-        producer.flush();
-        stateTopic.createRecords(state, isInitial).forEachOrdered(producer::send);
-        producer.commitTransaction();
+        writer.beginTransaction();
+        List<OffsetRange> ranges = writer.sendRecords(records.stream()
+                .map(message -> new ProducerRecord<>(
+                        output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()))
+                .toList());
+        writer.sendRecords(stateTopic.encodeEntry(stateTopic.divideEntry(state, isInitial).stream()
+                .map(part -> part.withRanges(ranges, previousRanges))
+                .toList()));
+        writer.commitTransaction();
         transactionNanos = null;
         committedRecordCount += records.size();
     }

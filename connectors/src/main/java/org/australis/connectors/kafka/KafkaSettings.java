@@ -62,6 +62,15 @@ public final class KafkaSettings {
 
     /** Returns a consumer of committed records that neither commits nor resets an offset by itself. */
     KafkaConsumer<byte[], byte[]> createConsumer(@Nullable String group) {
+        return createConsumer(group, "read_committed");
+    }
+
+    /** Returns a consumer without a group that also reads open and aborted transactions. */
+    KafkaConsumer<byte[], byte[]> createUncommittedConsumer() {
+        return createConsumer(null, "read_uncommitted");
+    }
+
+    private KafkaConsumer<byte[], byte[]> createConsumer(@Nullable String group, String isolationLevel) {
         Map<String, Object> config = new HashMap<>(properties);
         config.compute("group.id", (_, _) -> group);
         config.putAll(Map.of(
@@ -70,7 +79,7 @@ public final class KafkaSettings {
                 "auto.offset.reset",
                 "none",
                 "isolation.level",
-                "read_committed",
+                isolationLevel,
                 "allow.auto.create.topics",
                 "false"));
         return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
