@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -277,6 +278,9 @@ final class OperatorPipeline implements Pipeline {
 
     /** The quota is checked after each batch on each edge, so an operator with unbounded output is stopped early. */
     private void deliverBatch(Batch batch, List<OperatorGraph.Edge> consumers) {
+        if (isCancelled) {
+            throw new CancellationException("the step after " + Timestamps.format(lastBoundary) + " was cancelled");
+        }
         if (batch.isEmpty()) {
             return;
         }

@@ -1,11 +1,13 @@
 package org.australis.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
@@ -78,6 +80,16 @@ class PipelineForkTest {
         original.accept(0, createRows(0, 100_000));
 
         assertThat(original.advance(1).rowCount()).isEqualTo(100_000);
+    }
+
+    @Test
+    void cancelledPipelineEmitsNoFurtherWindow() {
+        Pipeline pipeline = createPipeline(HOPPING_WINDOW);
+        runSteps(pipeline, 0, 1);
+
+        pipeline.cancel();
+
+        assertThatThrownBy(() -> pipeline.advance(Timestamps.END)).isInstanceOf(CancellationException.class);
     }
 
     private static Pipeline createPipeline(PlanNode plan) {

@@ -50,7 +50,8 @@ final class ChunkRunner {
                         limit,
                         continuesScanSteps ? 0 : rowCount));
         runningPipeline = pipeline.getPipeline();
-        return startComputation(() -> computeChunk(pipeline, input, limit, label, false), rowCount)
+        return startComputation(
+                        () -> computeChunk(pipeline, input, limit, label, false), rowCount, pipeline.getCursor(), limit)
                 .thenCompose(chunk -> chunk.isPresent()
                         ? CompletableFuture.completedFuture(chunk)
                         : resources
@@ -80,14 +81,15 @@ final class ChunkRunner {
         }
     }
 
-    private CompletableFuture<Optional<Chunk>> startComputation(Supplier<Optional<Chunk>> computation, int rowCount) {
+    private CompletableFuture<Optional<Chunk>> startComputation(
+            Supplier<Optional<Chunk>> computation, int rowCount, long from, long to) {
         long startNanos = context.getNowNanos();
-        if (context.loopBudget().canRunStep(cost.estimateNanos(rowCount))) {
+        if (context.loopBudget().canRunStep(cost.estimateNanos(rowCount, from, to))) {
             CompletableFuture<Optional<Chunk>> result = CompletableFuture.supplyAsync(computation, Runnable::run);
             context.loopBudget().recordStep(context.getNowNanos() - startNanos);
             return result;
         }
-        long estimatedNanos = cost.estimateTypicalNanos(rowCount);
+        long estimatedNanos = cost.estimateTypicalNanos(rowCount, from, to);
         WorkerSlots slots = context.resources().liveSlots();
         return slots.canQueueStep(estimatedNanos)
                 ? slots.queueStep(estimatedNanos, computation)

@@ -137,8 +137,10 @@ final class StepExecutor {
             return;
         }
         listener.prepareChunk(step);
-        long estimatedNanos = getCost(request).estimateTypicalNanos(step.getRowCount());
-        if (loopBudget.canRunStep(getCost(request).estimateNanos(step.getRowCount()))) {
+        long estimatedNanos =
+                getCost(request).estimateTypicalNanos(step.getRowCount(), step.getPosition(), step.getEnd());
+        if (loopBudget.canRunStep(
+                getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
             releaseSlot(backlogSlot);
             runOnLoop(request);
         } else if (backlogSlot != null) {

@@ -3,6 +3,7 @@ package org.australis.dataflow.step;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 
+import org.australis.core.time.Timestamps;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
@@ -31,11 +32,25 @@ class WorkerSlotsTest {
         StepCostEstimator cost = new StepCostEstimator();
         cost.recordStep(ROW_COUNT, MILLISECOND);
         cost.recordStep(ROW_COUNT, 400 * MILLISECOND);
-        assertThat(slots.canQueueStep(cost.estimateTypicalNanos(ROW_COUNT))).isTrue();
+        assertThat(slots.canQueueStep(cost.estimateTypicalNanos(ROW_COUNT, 0, 1)))
+                .isTrue();
 
         cost.recordStep(ROW_COUNT, MILLISECOND);
         cost.recordStep(ROW_COUNT, 400 * MILLISECOND);
 
-        assertThat(slots.canQueueStep(cost.estimateTypicalNanos(ROW_COUNT))).isFalse();
+        assertThat(slots.canQueueStep(cost.estimateTypicalNanos(ROW_COUNT, 0, 1)))
+                .isFalse();
+    }
+
+    @Test
+    void stepWithoutRowsThatSkipsHoursNeedsAThreadOfItsOwn() {
+        StepCostEstimator estimator = new StepCostEstimator();
+        estimator.recordStep(0, Timestamps.MILLISECOND);
+
+        assertThat(estimator.estimateNanos(0, 0, Timestamps.SECOND)).isEqualTo(Timestamps.MILLISECOND);
+        for (long to : new long[] {3600 * Timestamps.SECOND, Timestamps.END}) {
+            assertThat(estimator.estimateNanos(0, 0, to)).isGreaterThan(Timestamps.SECOND);
+            assertThat(estimator.estimateTypicalNanos(0, 0, to)).isGreaterThan(Timestamps.SECOND / 10);
+        }
     }
 }
