@@ -75,6 +75,22 @@ final class LaneOperators {
                         .toList());
     }
 
+    /**
+     * Takes each scan of {@code earlier} that has already read a part of its warm-up here. {@code earlier} has the same scans and
+     * an earlier stage cursor, must have consumed all accepted rows, and is unusable afterwards.
+     */
+    LaneOperators continueScans(LaneOperators earlier) {
+        return new LaneOperators(
+                program,
+                stage,
+                IntStream.range(0, scans.size())
+                        .mapToObj(port -> earlier.getScanCursor(port) > getScanCursor(port)
+                                        && earlier.getScanCursor(port) <= stage.getCursor()
+                                ? earlier.scans.get(port)
+                                : scans.get(port))
+                        .toList());
+    }
+
     HeadProgram getProgram() {
         return program;
     }

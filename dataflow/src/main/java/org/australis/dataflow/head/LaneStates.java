@@ -74,8 +74,13 @@ final class LaneStates implements LaneSet.Listener {
 
     /** Continues the stable lane from a later {@code state}, which belongs to {@code program}. The lanes ahead of it stay. */
     void replaceStableState(HeadProgram program, StableState state) {
-        getStableState().endStep();
+        LaneState previous = getStableState();
         LaneOperators operators = createOperators(program, state);
+        if (!previous.isStepStarted()) {
+            // A state has only the stage, and the open window of a scan can take long to read.
+            operators = operators.continueScans(previous.getOperators());
+        }
+        previous.endStep();
         statesByLane.put(lanes.getStableLane(), new LaneState(lanes.getStableLane(), operators, state.getErrorCount()));
         lanes.skipStableOutput(operators.findInputStart(), state.getOutputFrontier());
     }

@@ -269,7 +269,16 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
         if (isBlocked(frontier)) {
             return ReplayRole.Backlog.UNCOMMITTED;
         }
-        return hasBacklog(frontier, minBacklogDuration) ? ReplayRole.Backlog.COMMITTED : ReplayRole.Backlog.CONFIRMABLE;
+        return hasBacklog(frontier, minBacklogDuration) && !isInOpenWindows()
+                ? ReplayRole.Backlog.COMMITTED
+                : ReplayRole.Backlog.CONFIRMABLE;
+    }
+
+    /** Returns whether the scans would have to read the whole backlog even after installing a current state. */
+    private boolean isInOpenWindows() {
+        return scanPorts.stream()
+                .allMatch(port -> getState().getProgram().findScanStart(port, union.getStableFrontier())
+                        <= getState().getLane().getCursor());
     }
 
     /** Ends a step that waits for input from the lane's previous source. */

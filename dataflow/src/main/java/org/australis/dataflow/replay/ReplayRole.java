@@ -42,7 +42,7 @@ public final class ReplayRole {
         NONE,
         UNCOMMITTED,
 
-        /** It begins with output that can be confirmed, or has no rows. */
+        /** It begins with output that can be confirmed, or has no rows, or a peer's state would save none of it. */
         CONFIRMABLE,
         COMMITTED
     }

@@ -16,6 +16,7 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowOrder;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Environment;
@@ -181,6 +182,13 @@ final class HeadFixture implements StageOutput {
                                 Stream.of(new TableEntry.Stream(name, "", "region", start, version)))
                         .toList());
         assertThat(driver.tryUpdateStreams()).isTrue();
+    }
+
+    /** Continues from a peer that has had no output before {@code cursor}. */
+    void installEmptyState(long cursor) {
+        feed.accept(Segment.create(feed.getStableFrontier(), cursor, Batch.EMPTY, Label.STABLE));
+        HeadProgram program = driver.getStates().getStableState().getProgram();
+        driver.getStates().replaceStableState(program, new RestoredState(program.getStage(), null, cursor));
     }
 
     void replaceQuery(long boundary) {

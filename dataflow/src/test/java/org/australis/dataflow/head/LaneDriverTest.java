@@ -40,6 +40,19 @@ class LaneDriverTest {
     }
 
     @Test
+    void scanKeepsItsOpenWindowWhenALaterStateIsInstalled() {
+        head.sendLiveRows(SECOND / 2, 0, 1);
+        head.commitRows();
+
+        head.installEmptyState(6 * HeadFixture.TICK);
+        head.sendLiveRows(SECOND, 0, 1);
+        head.commitRows();
+
+        assertThat(head.listStableCounts()).containsExactly(20L);
+        assertThat(head.countProcessedRows()).isEqualTo(20);
+    }
+
+    @Test
     void completeOutputIsConfirmedWithoutASecondComputation() {
         head.sendLiveRows(6 * SECOND, 0, 1);
         assertThat(head.getNewestLabel().missing())
