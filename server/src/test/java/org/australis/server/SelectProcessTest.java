@@ -4,21 +4,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.client.RowBuffer;
 import org.australis.client.Source;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One-shot SELECTs whose outcome depends on the memory quotas, on a node with a heap of 256 MiB. */
+/** One-shot SELECTs whose outcome depends on the memory quotas or the slots, on a node with a heap of 256 MiB. */
 @Timeout(180)
 class SelectProcessTest {
+    private static final int NUMBER_COUNT = 200_000;
+
     private static NodeProcess node;
 
     @BeforeAll
@@ -26,6 +45,11 @@ class SelectProcessTest {
     static void startNode(@TempDir Path path) throws IOException {
         node = new NodeProcess(path);
         node.waitUntilReady();
+        node.client.executeSql("CREATE TABLE numbers (ts TIMESTAMP(6) NOT NULL, id INT) WITH (retention = 'unlimited');"
+                + "CREATE STREAM 's' INTO numbers WITH (start = 'earliest')");
+        for (int firstId = 0; firstId < NUMBER_COUNT; firstId += 10_000) {
+            sendNumbers("numbers", firstId, firstId + 10_000);
+        }
     }
 
     @AfterAll
@@ -57,6 +81,158 @@ class SelectProcessTest {
                 .hasMessageContainingAll("the record of lengths has the gap", "1970-01-01T00:00:20.999999999Z)");
         assertThat(selectRows("SELECT id FROM lengths WHERE result_time < '1970-01-01 00:00:05'"))
                 .hasSize(1);
+    }
+
+    @Test
+    void concurrentConstantsStayWithinTheBudget() {
+        String select = IntStream.range(0, 12)
+                .mapToObj(index -> "REPEAT('x', " + (1_000_000 - index) + ")")
+                .collect(Collectors.joining(", ", "SELECT ", ""));
+        assertThat(runConcurrently(
+                        40, () -> node.sendRequest("POST", "/v1/sql", select).statusCode()))
+                .contains(200)
+                .isSubsetOf(200, 503);
+    }
+
+    @Test
+    void rowWhoseTextExceedsTheHeapIsStreamed() throws Exception {
+        String select = "SELECT " + "x, ".repeat(23) + "x FROM (SELECT REPEAT('\u0001', 1000000) AS x LIMIT 1)";
+        HttpRequest request = HttpRequest.newBuilder(URI.create(getUrl() + "/v1/sql"))
+                .header("Authorization", "Bearer " + node.directory.readToken())
+                .POST(HttpRequest.BodyPublishers.ofString(select))
+                .build();
+        try (HttpClient http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .proxy(HttpClient.Builder.NO_PROXY)
+                        .build();
+                InputStream body = http.send(request, HttpResponse.BodyHandlers.ofInputStream())
+                        .body()) {
+            assertThat(body.transferTo(OutputStream.nullOutputStream())).isGreaterThan(24 * 6_000_000);
+        }
+    }
+
+    @Test
+    void largeArraysOverPostgresStayWithinTheBudget() {
+        Supplier<String> select = () -> {
+            try (Connection connection = connectJdbc();
+                    ResultSet result = connection
+                            .createStatement()
+                            .executeQuery("SELECT ARRAY_AGG(ts) FROM numbers, (VALUES (1), (2), (3), (4)) t (n)")) {
+                return result.next() && result.getBytes(1).length > 20_000_000 ? "row" : "no row";
+            } catch (SQLException error) {
+                return error.getSQLState();
+            }
+        };
+        assertThat(runConcurrently(2, select)).isSubsetOf("row", "58000");
+        assertThat(select.get()).isEqualTo("row");
+    }
+
+    @Test
+    void idleCursorsYieldTheirSlotsAndContinueLater() throws SQLException {
+        node.client.executeSql(
+                "CREATE QUERY copied_numbers WITH (start = 'earliest', replicas = 1) AS SELECT * FROM numbers");
+        TestCluster.waitUntil(
+                () -> selectRows("SELECT COUNT(*) FROM copied_numbers").contains(String.valueOf(NUMBER_COUNT)));
+        try (Connection first = connectJdbc();
+                Connection second = connectJdbc()) {
+            List<ResultSet> results = List.of(
+                    openCursor(first, "SELECT id FROM numbers"),
+                    openCursor(second, "SELECT id FROM copied_numbers"),
+                    openCursor(first, "SELECT id FROM numbers"),
+                    openCursor(second, "SELECT id FROM copied_numbers"));
+            assertThat(selectRows("SELECT id FROM numbers LIMIT 1")).containsExactly("0");
+            for (ResultSet result : results) {
+                assertThat(readIds(result))
+                        .isEqualTo(IntStream.range(0, NUMBER_COUNT).boxed().toList());
+            }
+        }
+    }
+
+    @Test
+    void cursorReadsEveryTableAsOfItsStart() throws SQLException {
+        node.client.executeSql(
+                "CREATE TABLE later (ts TIMESTAMP(6) NOT NULL, id INT); CREATE STREAM 's' INTO later WITH (start = 'earliest')");
+        sendNumbers("later", 0, 1);
+        try (Connection connection = connectJdbc()) {
+            ResultSet result = openCursor(
+                    connection, "(SELECT id FROM numbers LIMIT 50000) UNION ALL (SELECT id FROM later LIMIT 5)");
+            sendNumbers("later", 1, 2);
+            assertThat(readIds(result)).hasSize(50_001);
+        }
+    }
+
+    @Test
+    void retentionDoesNotOvertakeAnOpenCursor() throws SQLException {
+        node.client.executeSql(
+                "CREATE TABLE expiring (ts TIMESTAMP(6) NOT NULL, id INT) WITH (retention = 'unlimited');"
+                        + "CREATE STREAM 's' INTO expiring WITH (start = 'earliest');"
+                        + "CREATE QUERY selected WITH (start = 'earliest', replicas = 1, retention = '100s') AS SELECT * FROM expiring;"
+                        + "CREATE QUERY unselected WITH (start = 'earliest', replicas = 1, retention = '100s') AS SELECT * FROM expiring");
+        sendNumbers("expiring", 0, 50_000);
+        TestCluster.waitUntil(() -> selectRows("SELECT COUNT(*) FROM selected").contains("50000"));
+        try (Connection connection = connectJdbc()) {
+            ResultSet result = openCursor(
+                    connection,
+                    "(SELECT id FROM selected LIMIT 50000) UNION ALL (SELECT id FROM selected LIMIT 50000)");
+            AtomicInteger endId = new AtomicInteger(50_000);
+            TestCluster.waitUntil(() -> {
+                sendNumbers("expiring", endId.get(), endId.addAndGet(1000));
+                return getRecordStatus("unselected").retainedFrom() > 0
+                        && getRecordStatus("selected").checkpointTime()
+                                >= getRecordStatus("unselected").checkpointTime();
+            });
+            assertThat(readIds(result)).hasSize(100_000);
+        }
+    }
+
+    private static FragmentStatus getRecordStatus(String query) {
+        return node.client.getStatus(query).queries().getFirst().fragments().getLast();
+    }
+
+    private static <T> List<T> runConcurrently(int count, Supplier<T> task) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> CompletableFuture.supplyAsync(task, Thread::startVirtualThread))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+    }
+
+    private static String getUrl() {
+        return node.directory.readConfig().getNode("n0").url();
+    }
+
+    private static Connection connectJdbc() throws SQLException {
+        return DriverManager.getConnection(
+                getUrl().replace("http:", "jdbc:postgresql:")
+                        + "/australis?sslmode=disable&defaultRowFetchSize=1000&socketTimeout=120",
+                "australis",
+                node.directory.readToken());
+    }
+
+    /** Returns a result of which only the first rows are fetched. */
+    private static ResultSet openCursor(Connection connection, String select) throws SQLException {
+        connection.setAutoCommit(false);
+        return connection.createStatement().executeQuery(select);
+    }
+
+    private static List<Integer> readIds(ResultSet result) throws SQLException {
+        List<Integer> ids = new ArrayList<>();
+        while (result.next()) {
+            ids.add(result.getInt(1));
+        }
+        return ids;
+    }
+
+    /** Sends one row per millisecond since 1970, whose id is that millisecond. */
+    private static void sendNumbers(String table, int firstId, int endId) {
+        try (Source source = node.client.openSource(table)) {
+            RowBuffer rows = new RowBuffer(source.getDefinition());
+            IntStream.range(firstId, endId).forEach(id -> rows.appendRow(Instant.ofEpochMilli(id), id));
+            long from = firstId == 0 ? Timestamps.BEGINNING : firstId * Timestamps.MILLISECOND;
+            source.send(List.of("s"), from, endId * Timestamps.MILLISECOND, rows.takeRows())
+                    .join();
+        }
     }
 
     /** Sends a segment whose rows are in its first second. */

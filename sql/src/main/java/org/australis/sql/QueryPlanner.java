@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.DataType;
@@ -110,12 +111,19 @@ public final class QueryPlanner {
 
     /** As in Flink, a repeated name gets a number: ts, ts0, ts1. */
     public static Schema makeNamesUnique(Schema schema) {
-        Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> reservedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        schema.fields().forEach(field -> reservedNames.add(field.name()));
+        Map<String, Integer> nextSuffixes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         List<Field> fields = new ArrayList<>();
         for (Field field : schema.fields()) {
             String name = field.name();
-            for (int suffix = 0; !usedNames.add(name); suffix++) {
-                name = schema.indexOf(field.name() + suffix) < 0 ? field.name() + suffix : name;
+            Integer nextSuffix = nextSuffixes.putIfAbsent(name, 0);
+            if (nextSuffix != null) {
+                int suffix = nextSuffix;
+                do {
+                    name = field.name() + suffix++;
+                } while (!reservedNames.add(name));
+                nextSuffixes.put(field.name(), suffix);
             }
             fields.add(new Field(name, field.type()));
         }

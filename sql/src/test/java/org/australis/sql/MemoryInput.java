@@ -20,6 +20,7 @@ final class MemoryInput implements SelectInput {
     /** The frontiers that differ from {@link #frontier}. */
     final Map<String, Long> frontiersByTable = new HashMap<>();
 
+    long bufferedBytesPerReader;
     int openReaderCount;
     int readRowCount;
 
@@ -46,7 +47,7 @@ final class MemoryInput implements SelectInput {
     }
 
     @Override
-    public Reader openReader(Request request) {
+    public Reader openReader(Request request, int readerCount) {
         assertThat(request.span().from()).isBetween(retainedFrom, request.span().to() - 1);
         assertThat(request.span().to()).isLessThanOrEqualTo(getFrontier(request));
         requests.add(request);
@@ -72,6 +73,11 @@ final class MemoryInput implements SelectInput {
                         to,
                         request.selection()
                                 .restoreColumns(selected, request.table().schema()));
+            }
+
+            @Override
+            public long countBufferedBytes() {
+                return bufferedBytesPerReader;
             }
 
             @Override

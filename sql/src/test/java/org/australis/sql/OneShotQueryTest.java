@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
+import org.australis.core.schema.Field;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineOptions;
@@ -170,6 +171,59 @@ class OneShotQueryTest {
                         runSelect(
                                 "WITH w AS (SELECT * FROM a ORDER BY site LIMIT 1) SELECT COUNT(*) > 0 FROM a JOIN (SELECT ts FROM w) l USING (ts) JOIN (SELECT x FROM w) s ON a.x IS NOT DISTINCT FROM s.x"))
                 .containsExactly("[true]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT x, x, x, x, x, x, x, x, x, x, x, x FROM (SELECT REPEAT('x', 100000) AS x LIMIT 1)",
+                "WITH w AS (SELECT (SELECT REPEAT('x', 100000)) IS NULL) SELECT * FROM w a, w b, w c, w d, w e, w f"
+            })
+    void repeatedColumnsAndResultsOfSubqueriesCountAgainstTheQuota(String select) {
+        assertThatThrownBy(() -> runSelect(select)).hasMessageContaining("exceeds its memory quota");
+    }
+
+    @Test
+    void repeatedColumnOfManyRowsIsDivided() {
+        execution = new Execution(input, 8 << 20, _ -> {});
+        assertThat(runSelect("SELECT " + "x, ".repeat(99) + "x FROM (SELECT REPEAT('x', 1000) AS x FROM a LIMIT 100)"))
+                .hasSize(100);
+    }
+
+    @Test
+    void bufferedInputOfManyReadersCountsAgainstTheQuota() {
+        input.bufferedBytesPerReader = 800 << 10;
+        assertThat(runSelect("SELECT COUNT(*) FROM a")).hasSize(1);
+        assertThatThrownBy(() -> runSelect("SELECT ts FROM a UNION ALL SELECT ts FROM b UNION ALL SELECT ts FROM c"))
+                .hasMessageContaining("exceeds its memory quota");
+        assertThat(input.openReaderCount).isZero();
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void repeatedNamesAreNumberedInLinearTime() {
+        SqlText select = SqlText.of("SELECT k, K, x AS k1, " + "k, ".repeat(8188) + "x AS k0 FROM a");
+        assertThat(new OneShotQuery(select, catalog, List.of(), 0).getSchema().fields())
+                .map(Field::name)
+                .startsWith("k", "k2", "k1", "k3")
+                .endsWith("k8190", "k0");
+    }
+
+    @Test
+    void currentTimeIsASelectItem() {
+        assertThat(runSelect("SELECT CURRENT_TIMESTAMP, current_date"))
+                .isEqualTo(runSelect("SELECT NOW(), FLOOR(NOW() TO DAY)"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BIGINT", "DOUBLE", "REAL", "DECIMAL(12, 2)", "DECIMAL(30, 5)"})
+    void subqueryOfInHasThousandsOfValuesOfAnotherNumericType(String type) {
+        String select =
+                "SELECT COUNT(*) FROM a WHERE CAST(k AS %s) NOT IN (SELECT CAST(2 + ROW_NUMBER() OVER (ORDER BY a.ts) AS %s) FROM a, r, n)";
+        execution = new Execution(input, 8 << 20, _ -> {});
+        List<String> expectedRows = runSelect("SELECT COUNT(*) FROM a WHERE k < 3");
+        assertThat(runSelect(select.formatted("INT", type))).isEqualTo(expectedRows);
+        assertThat(runSelect(select.formatted(type, "INT"))).isEqualTo(expectedRows);
     }
 
     @Test

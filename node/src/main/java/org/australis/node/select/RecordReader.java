@@ -41,6 +41,8 @@ public final class RecordReader implements SessionHandler {
     private @Nullable AustralisException failure;
     private long receivedEnd;
     private long bufferedBytes;
+    /** A fetch yields at least one segment, so it begins ahead of a step only if the last segment has fitted the window. */
+    private boolean mayPrefetch;
     /** The result time that about half of the window holds. A fetch has no credit of its own, so its span bounds its size. */
     private long fetchDuration = Timestamps.END;
 
@@ -66,12 +68,12 @@ public final class RecordReader implements SessionHandler {
         }
     }
 
-    RecordReader(Endpoint endpoint, List<QueryEntry> versions, Span span) {
+    RecordReader(Endpoint endpoint, List<QueryEntry> versions, Span span, int readerCount) {
         this.endpoint = endpoint;
         this.versions = versions;
         end = span.to();
         receivedEnd = Math.clamp(versions.getFirst().computeRecordStart(), span.from(), end);
-        windowBytes = Math.min(endpoint.capacities().heapBytes() / 16, 16L << 20);
+        windowBytes = Math.min(endpoint.capacities().heapBytes() / 16, 16L << 20) / readerCount;
         timeout = new TransferTimeout(endpoint);
         timer = endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::poll);
     }
@@ -125,6 +127,7 @@ public final class RecordReader implements SessionHandler {
         if (segment.getRowCount() > 0) {
             segments.add(segment);
             bufferedBytes += segment.estimateBytes();
+            mayPrefetch = segment.estimateBytes() <= windowBytes / 2;
             current.byteCount += segment.estimateBytes();
             current.firstRowsEnd = Math.min(current.firstRowsEnd, receivedEnd);
         }
@@ -164,7 +167,11 @@ public final class RecordReader implements SessionHandler {
     }
 
     private void tryStartFetch() {
-        if (fetch != null || failure != null || receivedEnd == end || bufferedBytes > windowBytes / 2) {
+        if (fetch != null
+                || failure != null
+                || receivedEnd == end
+                || bufferedBytes > windowBytes / 2
+                || (pendingStep == null && !mayPrefetch)) {
             return;
         }
         QueryEntry version = findVersion();

@@ -101,12 +101,17 @@ public final class StoredData {
                         .toList());
     }
 
-    public CommittedReader openTable(List<CommittedInput.Source> sources) {
-        return committedInput.openReader(sources);
+    public CommittedReader openTable(List<CommittedInput.Source> sources, int readerCount) {
+        return committedInput.openReader(sources, readerCount);
     }
 
-    /** {@code versions} is oldest first. */
-    public RecordReader openRecord(List<QueryEntry> versions, Span span) {
-        return new RecordReader(endpoint, versions, span);
+    /** The leases begin with their first renewal. */
+    public RecordLeases createLeases(List<ClusterStatus.FragmentStatus> replicas) {
+        return new RecordLeases(endpoint, replicas);
+    }
+
+    /** {@code versions} is oldest first. {@code readerCount} readers share one window. */
+    public RecordReader openRecord(List<QueryEntry> versions, Span span, int readerCount) {
+        return new RecordReader(endpoint, versions, span, readerCount);
     }
 }

@@ -64,7 +64,7 @@ final class SqlHandler {
     }
 
     private void writeResults(List<ScriptPart> parts) throws IOException {
-        JsonGenerator generator = Json.MAPPER.createGenerator(buffer);
+        JsonGenerator generator = Json.MAPPER.createGenerator(new ResponseStream());
         try {
             generator.writeStartObject();
             generator.writeArrayFieldStart("results");
@@ -89,7 +89,7 @@ final class SqlHandler {
                     generator.writeObject(result);
                 }
             }
-            sendFullBuffer(generator);
+            flushTokens(generator);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -100,7 +100,7 @@ final class SqlHandler {
             SelectJsonWriter writer = new SelectJsonWriter(generator, select.schema());
             for (Batch rows = readBatch(cursor); !rows.isEmpty(); rows = readBatch(cursor)) {
                 writer.writeRows(rows);
-                sendFullBuffer(generator);
+                flushTokens(generator);
             }
             writer.writeEnd(cursor.getMessage());
         }
@@ -124,12 +124,35 @@ final class SqlHandler {
         return read.resultNow();
     }
 
-    private void sendFullBuffer(JsonGenerator generator) throws IOException {
+    /** A response that has begun must end between two tokens, since {@link #readBatch} appends spaces. */
+    private void flushTokens(JsonGenerator generator) throws IOException {
         generator.flush();
-        if (buffer.size() >= BUFFER_BYTES) {
-            body = body != null ? body : exchange.openResponseStream(HttpResponses.JSON_TYPE);
+        if (body != null) {
+            sendBuffer();
+        }
+    }
+
+    private void sendBuffer() throws IOException {
+        body = body != null ? body : exchange.openResponseStream(HttpResponses.JSON_TYPE);
+        if (buffer.size() > 0) {
             buffer.writeTo(body);
             buffer.reset();
+        }
+    }
+
+    /** Sends the buffer whenever it is full, since the text of one row can be many times as large as its columns. */
+    private final class ResponseStream extends OutputStream {
+        @Override
+        public void write(int value) throws IOException {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            buffer.write(bytes, offset, length);
+            if (buffer.size() >= BUFFER_BYTES) {
+                sendBuffer();
+            }
         }
     }
 }

@@ -34,6 +34,7 @@ import org.australis.dataflow.input.committed.CommittedReader;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.Expression;
 import org.australis.ingest.streams.StreamMethods;
+import org.australis.node.select.RecordLeases;
 import org.australis.node.select.RecordReader;
 import org.australis.node.select.StoredData;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
@@ -43,7 +44,7 @@ import org.australis.sql.oneshot.SelectInput;
 import org.jspecify.annotations.Nullable;
 
 /** The input of one SELECT on a cluster. It asks each partition and replica for its progress once, and decodes rows on the calling thread. */
-final class ClusterInput implements SelectInput {
+final class ClusterInput implements SelectInput, AutoCloseable {
     private static final long RECORD_SLICE_BYTES = 256 << 10;
 
     private final ProcessEnvironment process;
@@ -58,6 +59,11 @@ final class ClusterInput implements SelectInput {
     private final Map<Long, CompletableFuture<List<FragmentStatus>>> versionStatuses = new HashMap<>();
     private final Map<StreamFilter, List<ReadStream>> streamsByFilter = new HashMap<>();
     private final Map<String, Batch> referenceTables = new HashMap<>();
+    private final Map<String, RecordLeases> leasesByQuery = new HashMap<>();
+    /** The statuses that were fetched under a lease, and so have a first retained time that holds until the end of the statement. */
+    private final Map<Long, CompletableFuture<List<FragmentStatus>>> leasedStatuses = new HashMap<>();
+
+    private final List<SuspendableReader> openReaders = new ArrayList<>();
 
     private record StreamFilter(String table, @Nullable Expression predicate) {}
 
@@ -112,6 +118,28 @@ final class ClusterInput implements SelectInput {
         }
     }
 
+    /** Waits for admission if {@code dependencies} has a stream table or a record, and asks for their progress, so that all are read as of now. */
+    void requestProgress(List<String> dependencies) {
+        for (String name : dependencies) {
+            QueryEntry query = findQuery(name);
+            TableEntry table = snapshot.find(TableEntry.KIND, name);
+            if (query != null) {
+                admission.run();
+                query.listVersions(snapshot).forEach(version -> {
+                    var _ = fetchRecordStatuses(version, versionStatuses);
+                });
+            } else if (table != null && !table.definition().reference()) {
+                admission.run();
+                table.streams().stream()
+                        .map(TableEntry.Stream::region)
+                        .distinct()
+                        .forEach(region -> {
+                            var _ = fetchStatuses(new PartitionId(name, region));
+                        });
+            }
+        }
+    }
+
     @Override
     public Batch readReferenceTable(String name) {
         return referenceTables.computeIfAbsent(name, _ -> {
@@ -130,17 +158,37 @@ final class ClusterInput implements SelectInput {
 
     @Override
     public Extent getExtent(Request request) {
-        admission.run();
-        String queryName = RecordTable.findQueryName(request.table().name());
-        return queryName == null
-                ? getTableExtent(request)
-                : getRecordExtent(snapshot.get(QueryEntry.KIND, queryName), request.span());
+        QueryEntry query = findQuery(request.table().name());
+        return query == null ? getTableExtent(request) : getRecordExtent(query, request.span());
     }
 
     @Override
-    public SelectInput.Reader openReader(Request request) {
-        String queryName = RecordTable.findQueryName(request.table().name());
-        return queryName == null ? openTable(request) : openRecord(snapshot.get(QueryEntry.KIND, queryName), request);
+    public SelectInput.Reader openReader(Request request, int readerCount) {
+        QueryEntry query = findQuery(request.table().name());
+        SuspendableReader reader = new SuspendableReader(
+                request.span(),
+                span -> query == null
+                        ? openTable(request.withSpan(span), readerCount)
+                        : openRecord(query, request.withSpan(span), readerCount),
+                openReaders::remove);
+        openReaders.add(reader);
+        return reader;
+    }
+
+    /** Makes the readers discard their buffers. Returns the size of their last slices. */
+    long suspendReaders() {
+        return openReaders.stream().mapToLong(SuspendableReader::suspendReading).sum();
+    }
+
+    @Override
+    public void close() {
+        leasesByQuery.values().forEach(leases -> process.execute(leases::close));
+    }
+
+    /** Returns null if {@code table} is no record. */
+    private @Nullable QueryEntry findQuery(String table) {
+        String queryName = RecordTable.findQueryName(table);
+        return queryName == null ? null : snapshot.get(QueryEntry.KIND, queryName);
     }
 
     private Extent getTableExtent(Request request) {
@@ -218,6 +266,9 @@ final class ClusterInput implements SelectInput {
                             .collect(Collectors.toMap(
                                     region -> region,
                                     region -> fetchStatuses(new PartitionId(filter.table(), region))));
+                    answers.keySet().forEach(region -> {
+                        var _ = probeRegion(region);
+                    });
                     Map<List<String>, StreamMethods.ProgressGroup> statuses = new HashMap<>();
                     answers.forEach((region, answer) -> cursor.await(answer)
                             .groups()
@@ -240,12 +291,12 @@ final class ClusterInput implements SelectInput {
     }
 
     private CompletableFuture<StreamMethods.Progress> fetchStatuses(PartitionId id) {
-        var _ = probeRegion(id.region());
-        PartitionEntry partition = snapshot.get(PartitionEntry.KIND, id.toString());
-        return partitionStatuses.computeIfAbsent(id, _ -> process.submit(() -> storedData.fetchProgress(partition)));
+        return partitionStatuses.computeIfAbsent(
+                id,
+                _ -> process.submit(() -> storedData.fetchProgress(snapshot.get(PartitionEntry.KIND, id.toString()))));
     }
 
-    private SelectInput.Reader openTable(Request request) {
+    private SelectInput.Reader openTable(Request request, int readerCount) {
         Span span = request.span();
         Map<Map.Entry<String, Long>, List<TableEntry.Stream>> streamsBySource = new LinkedHashMap<>();
         for (ReadStream stream : listStreams(request)) {
@@ -262,12 +313,23 @@ final class ClusterInput implements SelectInput {
                 streams,
                 request.selection(),
                 new Span(span.from(), key.getValue()))));
-        CommittedReader reader =
-                process.compute(() -> storedData.openTable(sources)).join();
+        CommittedReader reader = process.compute(() -> storedData.openTable(sources, readerCount))
+                .join();
         return new SelectInput.Reader() {
+            private volatile long bufferedBytes;
+
+            @Override
+            public long countBufferedBytes() {
+                return bufferedBytes;
+            }
+
             @Override
             public Slice readSlice() {
-                CommittedReader.Step step = cursor.await(process.submit(reader::readStep));
+                CommittedReader.Step step =
+                        cursor.await(process.submit(() -> reader.readStep().thenApply(result -> {
+                            bufferedBytes = reader.countBufferedBytes();
+                            return result;
+                        })));
                 Batch rows = Batch.concatenate(step.rowsBySource().stream()
                         .map(source -> source.decoder().get())
                         .toList());
@@ -287,10 +349,11 @@ final class ClusterInput implements SelectInput {
 
     private Extent getRecordExtent(QueryEntry query, Span span) {
         List<QueryEntry> versions = query.listVersions(snapshot);
-        List<CompletableFuture<List<FragmentStatus>>> answers = versions.stream()
-                .map(version -> versionStatuses.computeIfAbsent(
-                        version.id(), _ -> process.submit(() -> storedData.fetchRecordStatuses(version))))
-                .toList();
+        boolean needsLease = span.from() == Timestamps.BEGINNING
+                && versions.stream().anyMatch(version -> version.retentionNanos() != Timestamps.END);
+        if (needsLease && !leasesByQuery.containsKey(query.name())) {
+            leaseRecord(query, versions);
+        }
         boolean hasExpiredVersion =
                 QueryIdentityEntry.resolveIdentity(snapshot, query).firstId()
                         != versions.getFirst().id();
@@ -303,14 +366,16 @@ final class ClusterInput implements SelectInput {
             if (version.hasEmptySpan() || version.span().to() <= span.from() || span.to() <= start) {
                 continue;
             }
-            List<FragmentStatus> replicas = cursor.await(answers.get(index));
-            if (replicas.isEmpty()) {
+            List<FragmentStatus> replicas = cursor.await(fetchRecordStatuses(version, versionStatuses));
+            List<FragmentStatus> retaining =
+                    needsLease ? cursor.await(fetchRecordStatuses(version, leasedStatuses)) : replicas;
+            if (replicas.isEmpty() || retaining.isEmpty()) {
                 throw new AustralisException(
                         AustralisException.Code.UNAVAILABLE,
                         "the record of " + query.name() + " is unreachable: none of its replicas "
                                 + version.listOutputNodes() + " answers");
             }
-            long trimmedEnd = replicas.stream()
+            long trimmedEnd = retaining.stream()
                     .mapToLong(FragmentStatus::retainedFrom)
                     .min()
                     .orElseThrow();
@@ -337,6 +402,22 @@ final class ClusterInput implements SelectInput {
         return new Extent(retainedFrom, frontier, rowsEnd, cause);
     }
 
+    private CompletableFuture<List<FragmentStatus>> fetchRecordStatuses(
+            QueryEntry version, Map<Long, CompletableFuture<List<FragmentStatus>>> cache) {
+        return cache.computeIfAbsent(version.id(), _ -> process.submit(() -> storedData.fetchRecordStatuses(version)));
+    }
+
+    /** All versions are leased, since the retention of a later one deletes the earlier ones. */
+    private void leaseRecord(QueryEntry query, List<QueryEntry> versions) {
+        List<FragmentStatus> replicas = versions.stream()
+                .flatMap(version -> cursor.await(fetchRecordStatuses(version, versionStatuses)).stream())
+                .toList();
+        RecordLeases leases =
+                process.compute(() -> storedData.createLeases(replicas)).join();
+        leasesByQuery.put(query.name(), leases);
+        cursor.await(process.submit(leases::renewLeases));
+    }
+
     /** A replaced version that has stopped at {@code stableEnd} for good does not end the record, since later versions have rows. */
     private void requireNoGap(QueryEntry query, QueryEntry version, long stableEnd) {
         if (version.dropped() && version.listUnfinishedContinuations(snapshot).isEmpty()) {
@@ -347,13 +428,18 @@ final class ClusterInput implements SelectInput {
         }
     }
 
-    private SelectInput.Reader openRecord(QueryEntry query, Request request) {
+    private SelectInput.Reader openRecord(QueryEntry query, Request request, int readerCount) {
         List<QueryEntry> versions = query.listVersions(snapshot);
-        RecordReader reader = process.compute(() -> storedData.openRecord(versions, request.span()))
+        RecordReader reader = process.compute(() -> storedData.openRecord(versions, request.span(), readerCount))
                 .join();
         return new SelectInput.Reader() {
             private final ArrayDeque<Segment> segments = new ArrayDeque<>();
             private long stepEnd;
+
+            @Override
+            public long countBufferedBytes() {
+                return segments.stream().mapToLong(Segment::estimateBytes).sum();
+            }
 
             @Override
             public Slice readSlice() {

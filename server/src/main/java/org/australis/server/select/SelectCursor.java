@@ -87,16 +87,24 @@ public final class SelectCursor implements AutoCloseable {
         }
     }
 
-    void emitRows(Batch rows) {
+    /** Blocks until the reader asks for the next batch, and meanwhile runs {@code idleListener} each second. */
+    void awaitReader(Runnable idleListener) {
         CompletableFuture<Boolean> signal;
         synchronized (lock) {
             signal = readSignal;
         }
-        if (!await(signal.completeOnTimeout(false, READER_TIMEOUT_MINUTES, TimeUnit.MINUTES))) {
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE,
-                    "the client has read no row of the SELECT for " + READER_TIMEOUT_MINUTES + " minutes");
+        for (int idleSeconds = 1; !await(signal.copy().completeOnTimeout(false, 1, TimeUnit.SECONDS)); idleSeconds++) {
+            if (idleSeconds >= TimeUnit.MINUTES.toSeconds(READER_TIMEOUT_MINUTES)) {
+                throw new AustralisException(
+                        AustralisException.Code.UNAVAILABLE,
+                        "the client has read no row of the SELECT for " + READER_TIMEOUT_MINUTES + " minutes");
+            }
+            idleListener.run();
         }
+    }
+
+    /** Call it after {@link #awaitReader}. */
+    void emitRows(Batch rows) {
         CompletableFuture<Batch> read;
         synchronized (lock) {
             read = Objects.requireNonNull(pendingRead);
@@ -107,6 +115,7 @@ public final class SelectCursor implements AutoCloseable {
         read.complete(rows);
     }
 
+    /** Call it after {@link #awaitReader}. */
     void emitEnd(String description) {
         completeness = description;
         emitRows(Batch.EMPTY);

@@ -20,7 +20,6 @@ import org.australis.sql.oneshot.OneShotQuery;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.TokenCursor;
 import org.australis.transport.Endpoint;
-import org.australis.transport.MemoryBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,16 +30,11 @@ import org.slf4j.LoggerFactory;
 public final class SelectService implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SelectService.class);
     private static final int MAX_CURSOR_COUNT = 64;
-    private static final long SLOT_TIMEOUT_SECONDS = 300;
-    /** What one reading SELECT may count on, for its buffered input and the steps of its operators. */
-    private static final long HEAP_BYTES_PER_SLOT = 128 << 20;
 
     private final ProcessEnvironment process;
     private final Endpoint endpoint;
     private final StoredData storedData;
-    private final long quotaBytes;
-    private final MemoryBudget budget;
-    private final SlotQueue slots;
+    private final SelectResources resources;
     private final Set<SelectCursor> cursors = ConcurrentHashMap.newKeySet();
     /** The largest statement takes tens of MiB while it is bound. */
     private final Semaphore bindPermits = new Semaphore(1, true);
@@ -56,10 +50,7 @@ public final class SelectService implements AutoCloseable {
         this.process = process;
         this.endpoint = endpoint;
         this.storedData = storedData;
-        long heapBytes = endpoint.capacities().heapBytes();
-        quotaBytes = Math.min(heapBytes / 8, 1L << 30);
-        budget = new MemoryBudget("the SELECTs", heapBytes / 6);
-        slots = new SlotQueue(Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 2, MAX_CURSOR_COUNT));
+        resources = new SelectResources(endpoint.capacities().heapBytes(), MAX_CURSOR_COUNT);
     }
 
     /** Checks one SELECT or DESCRIBE, and that {@code principal} may read what it names. It blocks. */
@@ -118,7 +109,7 @@ public final class SelectService implements AutoCloseable {
         cursors.add(cursor);
         Futures.addCallbacks(
                 process.submit(() -> endpoint.scheduler().runOnWorker(true, () -> {
-                    cursor.emitEnd(runQuery(query, catalog, read, cursor));
+                    runQuery(query, catalog, read, cursor);
                     return true;
                 })),
                 _ -> cursors.remove(cursor),
@@ -132,29 +123,27 @@ public final class SelectService implements AutoCloseable {
         return cursor;
     }
 
-    private String runQuery(
-            OneShotQuery query, SelectCatalog catalog, StoredData.CatalogRead read, SelectCursor cursor) {
-        try (SlotQueue.Ticket ticket = slots.createTicket();
-                MemoryBudget.Reservation reservation = budget.reserveBytes(0)) {
-            Runnable admission = () -> {
-                if (!cursor.await(ticket.requestSlot(SLOT_TIMEOUT_SECONDS))) {
-                    throw new AustralisException(
-                            AustralisException.Code.UNAVAILABLE,
-                            "the SELECT has waited " + SLOT_TIMEOUT_SECONDS
-                                    + " s for others on this node; use another node");
-                }
-            };
-            ClusterInput input = new ClusterInput(process, storedData, read, catalog, cursor, admission);
+    private void runQuery(OneShotQuery query, SelectCatalog catalog, StoredData.CatalogRead read, SelectCursor cursor) {
+        try (SelectResources.Grant grant = resources.openGrant(cursor)) {
+            grant.emitEnd(emitRows(query, catalog, read, cursor, grant));
+        }
+    }
+
+    /** Returns the span in which the input was complete. */
+    private String emitRows(
+            OneShotQuery query,
+            SelectCatalog catalog,
+            StoredData.CatalogRead read,
+            SelectCursor cursor,
+            SelectResources.Grant grant) {
+        try (ClusterInput input =
+                new ClusterInput(process, storedData, read, catalog, cursor, grant::acquireReadSlot)) {
             input.requireCurrentDefinitions(query.listDependencies());
-            Execution execution = new Execution(input, quotaBytes, heldBytes -> {
-                // Constants can be multiplied too.
-                if (heldBytes > quotaBytes / MAX_CURSOR_COUNT) {
-                    admission.run();
-                }
-                reservation.resize(heldBytes);
-            });
+            input.requestProgress(query.listDependencies());
+            grant.acquireSlot();
+            Execution execution = new Execution(input, resources.getQuotaBytes(), grant::setOperatorBytes);
             cursor.addCancellationListener(execution::cancel);
-            query.execute(execution, cursor::emitRows);
+            query.execute(execution, rows -> grant.emitRows(rows, input::suspendReaders));
             return execution.describeCompleteness();
         }
     }

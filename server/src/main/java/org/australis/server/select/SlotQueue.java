@@ -19,6 +19,10 @@ final class SlotQueue {
         return new Ticket();
     }
 
+    synchronized boolean hasWaitingRequest() {
+        return requests.size() > slotCount;
+    }
+
     private synchronized void updateRequests(Runnable change) {
         change.run();
         requests.stream().limit(slotCount).forEach(request -> request.grant.complete(true));
@@ -27,14 +31,9 @@ final class SlotQueue {
     /** One thread's claim on a slot. Closing it releases the slot, or withdraws the request. */
     final class Ticket implements AutoCloseable {
         private final CompletableFuture<Boolean> grant = new CompletableFuture<>();
-        private boolean isRequested;
 
-        /** Completes with whether the slot was granted within the timeout of the first call. */
+        /** Completes with whether the slot was granted within the timeout. Call it once. */
         CompletableFuture<Boolean> requestSlot(long timeoutSeconds) {
-            if (isRequested) {
-                return grant;
-            }
-            isRequested = true;
             updateRequests(() -> requests.add(this));
             return grant.completeOnTimeout(false, timeoutSeconds, TimeUnit.SECONDS);
         }

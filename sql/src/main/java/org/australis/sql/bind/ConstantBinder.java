@@ -19,6 +19,7 @@ import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Relation;
+import org.australis.sql.logical.Types;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
 import org.jspecify.annotations.Nullable;
@@ -106,12 +107,33 @@ final class ConstantBinder implements SyntaxTree.ExpressionExtension {
             return Expressions.createNullUnlessTrue(
                     call.getKind() == SqlKind.IN ? Literals.FALSE : Literals.TRUE, Literals.TRUE);
         }
-        List<Expression> items = Lists.map(
-                Lists.createRange(0, rows.rowCount()),
-                row -> Literals.readLiteral(
-                        rows.getColumn(0), row, query.schema().getType(0)));
+        List<Expression> operands = Lists.concatenate(
+                List.of(value),
+                Lists.map(
+                        Lists.createRange(0, rows.rowCount()),
+                        row -> Literals.readLiteral(
+                                rows.getColumn(0), row, query.schema().getType(0))));
         return position.locateErrors(() -> FunctionTable.bindCall(
-                ExpressionBinder.getFunctionName(call), Lists.concatenate(List.of(value), items)));
+                ExpressionBinder.getFunctionName(call),
+                unifyNumbers(operands, query.schema().getType(0))));
+    }
+
+    /** Only items of the tested value's type form a set lookup, and thousands of equalities exceed the limits of an expression. */
+    private static List<Expression> unifyNumbers(List<Expression> operands, DataType itemType) {
+        DataType valueType = operands.getFirst().type();
+        if (!Types.isNumeric(valueType) || !Types.isNumeric(itemType)) {
+            return operands;
+        }
+        DataType type = Types.findCommonType(valueType, itemType);
+        boolean canOverflow = type.kind() == DataType.Kind.DECIMAL
+                && Types.countIntegerDigits(type)
+                        < Math.max(Types.countIntegerDigits(valueType), Types.countIntegerDigits(itemType));
+        return canOverflow
+                ? operands
+                : Lists.map(operands, operand -> {
+                    Expression converted = Types.castValue(operand, type);
+                    return operand instanceof Expression.Literal ? Literals.evaluateConstant(converted) : converted;
+                });
     }
 
     private Batch evaluateRows(BoundQuery query, int maxRowCount) {

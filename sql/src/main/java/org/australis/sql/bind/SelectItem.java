@@ -29,6 +29,9 @@ record SelectItem(String name, Expression value, Position position) {
                     throw position.createError("table or alias '" + qualifier + "' is not in the FROM clause");
                 }
                 entries.forEach(entry -> items.add(new SelectItem(entry.name(), entry.value(), position)));
+            } else if (node instanceof SqlIdentifier name && name.isSimple() && !scope.hasName(name.getSimple())) {
+                // Such as CURRENT_TIMESTAMP.
+                items.add(new SelectItem(name.getSimple(), binder.bindExpression(name), position));
             } else if (node instanceof SqlIdentifier column) {
                 Scope.Entry entry = binder.resolveColumn(column);
                 items.add(new SelectItem(entry.name(), entry.value(), position));

@@ -118,20 +118,27 @@ final class ContinuousPart {
                 .forEach(name -> referenceTables.put(name, execution.getInput().readReferenceTable(name)));
         ChunkedQuery query = new ChunkedQuery(plan, execution.createOptions(queryStart, referenceTables));
         List<TableCursor> cursors = new ArrayList<>();
-        try (Execution.Account account = execution.openAccount(query::cancel)) {
+        try (Execution.Account account = execution.openAccount(query::cancel);
+                Execution.Account inputAccount = execution.openAccount(() -> {})) {
             for (SelectInput.Request request : requests) {
                 Span span = new Span(
                         Math.max(request.span().from(), getExtent(request).retainedFrom()),
                         Math.min(request.span().to(), covered.to()));
                 if (span.from() < span.to()) {
-                    cursors.add(new TableCursor(request.withSpan(span), execution.getInput()));
+                    cursors.add(new TableCursor(request.withSpan(span), execution.getInput(), requests.size()));
                 }
             }
             for (long boundary = Timestamps.BEGINNING; boundary < covered.to(); ) {
                 long from = boundary;
-                boundary = cursors.stream()
-                        .mapToLong(cursor -> cursor.readBeyond(from))
-                        .reduce(covered.to(), Math::min);
+                boundary = covered.to();
+                for (TableCursor cursor : cursors) {
+                    boundary = Math.min(boundary, cursor.readBeyond(from));
+                    // Each reader holds at least one stored segment, however small its window is. The caller provides
+                    // for one quota of input.
+                    long inputBytes =
+                            cursors.stream().mapToLong(open -> open.heldBytes).sum();
+                    inputAccount.setBytes(Math.max(0, inputBytes - execution.getMemoryQuotaBytes()));
+                }
                 Map<String, Batch> rowsByTable = new HashMap<>();
                 for (TableCursor cursor : cursors) {
                     rowsByTable.put(
@@ -233,15 +240,18 @@ final class ContinuousPart {
         private final SelectInput.Reader reader;
         private SelectInput.Slice slice = new SelectInput.Slice(Timestamps.BEGINNING, Batch.EMPTY);
 
-        TableCursor(SelectInput.Request request, SelectInput input) {
+        private long heldBytes;
+
+        TableCursor(SelectInput.Request request, SelectInput input, int readerCount) {
             this.request = request;
-            reader = input.openReader(request);
+            reader = input.openReader(request, readerCount);
         }
 
         /** Returns a time after {@code time} up to which {@link #slice} has all needed rows. */
         long readBeyond(long time) {
             while (slice.to() <= time && slice.to() < request.span().to()) {
                 slice = reader.readSlice();
+                heldBytes = slice.rows().estimateBytes() + reader.countBufferedBytes();
             }
             return slice.to() < request.span().to() ? slice.to() : Timestamps.END;
         }

@@ -79,6 +79,10 @@ public final class Execution {
         return queryName == null ? "table " + name : "the record of " + queryName;
     }
 
+    long getMemoryQuotaBytes() {
+        return memoryQuotaBytes;
+    }
+
     SelectInput getInput() {
         return input;
     }
@@ -121,10 +125,14 @@ public final class Execution {
                 throw new AustralisException(
                         AustralisException.Code.LIMIT_EXCEEDED,
                         "the SELECT holds " + heldBytes
-                                + " bytes to sort, group or join rows, which exceeds its memory quota of "
+                                + " bytes to read, sort, group or join rows, which exceeds its memory quota of "
                                 + memoryQuotaBytes + " bytes; add LIMIT, a filter or a time bound");
             }
             memoryListener.accept(heldBytes);
+        }
+
+        void addBytes(long byteCount) {
+            setBytes(accountBytes + byteCount);
         }
 
         @Override

@@ -23,6 +23,9 @@ import org.australis.sql.syntax.SqlText;
 
 /** A bound SELECT that runs once. It is immutable. */
 public final class OneShotQuery {
+    /** Each use of a subquery's result is a literal, and a constant of the compiled expression. */
+    private static final int CONSTANT_COPY_COUNT = 2;
+
     private final SqlText text;
     private final SqlCatalog catalog;
     private final OneShotContext context;
@@ -63,8 +66,8 @@ public final class OneShotQuery {
     /** Passes the result to {@code output}, in order and in non-empty batches. If it throws, those rows are not the whole result. */
     public void execute(Execution execution, Consumer<Batch> output) {
         RelationRunner runner = new RelationRunner(execution, catalog, text.start());
-        try {
-            BoundQuery executable = bindForExecution(runner);
+        try (Execution.Account constants = execution.openAccount(() -> {})) {
+            BoundQuery executable = bindForExecution(runner, constants);
             runner.runInOrder(
                     executable.relation(), selectAll(executable), rows -> BatchChunks.emitChunks(rows, output));
         } catch (RuntimeException exception) {
@@ -75,19 +78,23 @@ public final class OneShotQuery {
     }
 
     /** Ties break by the computed columns, so reads of one definition that are planned separately must compute the same ones. */
-    private BoundQuery bindForExecution(RelationRunner runner) {
+    private BoundQuery bindForExecution(RelationRunner runner, Execution.Account constants) {
         if (!hasSubqueries
                 && (repeatedDefinitions.isEmpty()
                         || runner.tryPlanContinuous(query.relation(), selectAll(query)) != null)) {
             return query;
         }
         Map<BoundQuery, Batch> subqueryRows = new HashMap<>();
-        Function<BoundQuery, Batch> evaluator = subquery -> subqueryRows.computeIfAbsent(subquery, _ -> {
-            try (RowCollector rows = new RowCollector(runner.getExecution())) {
-                runner.runInOrder(subquery.relation(), selectAll(subquery), rows);
-                return rows.takeRows();
-            }
-        });
+        Function<BoundQuery, Batch> evaluator = subquery -> {
+            Batch result = subqueryRows.computeIfAbsent(subquery, _ -> {
+                try (RowCollector rows = new RowCollector(runner.getExecution())) {
+                    runner.runInOrder(subquery.relation(), selectAll(subquery), rows);
+                    return rows.takeRows();
+                }
+            });
+            constants.addBytes(CONSTANT_COPY_COUNT * result.estimateBytes());
+            return result;
+        };
         return new NameResolver(
                         catalog,
                         new OneShotContext(context.currentTime(), context.parameters(), evaluator, repeatedDefinitions))

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
+import org.australis.core.batch.DividedBatchCodec;
 import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
@@ -187,7 +188,7 @@ final class RelationRunner {
     void runSelection(Selection request, RowSource source, Consumer<Batch> output) {
         if (request.conjuncts().isEmpty()
                 && request.projections().stream().allMatch(Expression.ColumnReference.class::isInstance)) {
-            source.emitRows(rows -> output.accept(selectColumns(rows, request.projections())));
+            source.emitRows(rows -> emitColumns(rows, request.projections(), output));
             return;
         }
         NavigableMap<Integer, Expression.ColumnReference> columns =
@@ -243,6 +244,24 @@ final class RelationRunner {
             case Relation.Sort sort -> new SortRunner(this, sort, request).run(output);
             case Relation.Join join -> new JoinRunner(this, join, request).run(output);
             default -> new BlockingRunner(this, request, output).run(relation);
+        }
+    }
+
+    /** A repeated column shares its array here, but every consumer copies each repetition. */
+    private void emitColumns(Batch rows, List<Expression> references, Consumer<Batch> output) {
+        Batch selected = selectColumns(rows, references);
+        if (selected.estimateBytes() <= rows.estimateBytes()) {
+            output.accept(selected);
+            return;
+        }
+        try (Execution.Account account = execution.openAccount(() -> {})) {
+            for (int first = 0, end; first < rows.rowCount(); first = end) {
+                end = selected.findRangeEnd(first, DividedBatchCodec.MAX_PART_BYTES);
+                Batch part = rows.copyRange(first, end);
+                Batch selectedPart = selectColumns(part, references);
+                account.setBytes(Math.max(0, selectedPart.estimateBytes() - part.estimateBytes()));
+                output.accept(selectedPart);
+            }
         }
     }
 

@@ -37,6 +37,9 @@ public interface SelectInput {
     interface Reader extends AutoCloseable {
         Slice readSlice();
 
+        /** Returns about how much it has received beyond the last slice. */
+        long countBufferedBytes();
+
         @Override
         void close();
     }
@@ -46,6 +49,6 @@ public interface SelectInput {
     /** Returns the extent of the request's streams. It does not change within one execution. */
     Extent getExtent(Request request);
 
-    /** Requires a span that is not empty, and is within the extent. */
-    Reader openReader(Request request);
+    /** Requires a span that is not empty, and is within the extent. {@code readerCount} readers share one window of buffered input. */
+    Reader openReader(Request request, int readerCount);
 }

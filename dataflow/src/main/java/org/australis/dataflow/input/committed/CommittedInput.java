@@ -53,7 +53,12 @@ public final class CommittedInput {
     }
 
     public CommittedReader openReader(List<Source> sources) {
-        long windowBytes = endpoint.capacities().heapBytes() / 12 / Math.max(1, sources.size());
+        return openReader(sources, 1);
+    }
+
+    /** Opens one of {@code readerCount} readers that share a window of buffered rows. */
+    public CommittedReader openReader(List<Source> sources, int readerCount) {
+        long windowBytes = endpoint.capacities().heapBytes() / 12 / readerCount / Math.max(1, sources.size());
         return new CommittedReader(
                 endpoint,
                 sources,

@@ -1,0 +1,147 @@
+package org.australis.server.select;
+
+import java.util.function.LongSupplier;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.DividedBatchCodec;
+import org.australis.transport.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots and the memory that the SELECTs of a node share. An operator's step allocates before it is counted, so a statement computes only
+ * while it holds a slot. It is thread-safe.
+ */
+final class SelectResources {
+    private static final long SLOT_TIMEOUT_SECONDS = 300;
+    /** What one reading SELECT may count on, for its buffered input and the steps of its operators. */
+    private static final long HEAP_BYTES_PER_SLOT = 128 << 20;
+    /** The last slices of the input, and what the operators have derived from them. */
+    private static final int SLICE_COPY_COUNT = 2;
+
+    private final long quotaBytes;
+    private final long constantQuotaBytes;
+    private final MemoryBudget budget;
+    private final MemoryBudget suspendedBudget;
+    private final SlotQueue readSlots;
+    /** Small statements that read no stored rows take turns at each step, and so never wait for a long one. */
+    private final SlotQueue constantSlots = new SlotQueue(1);
+
+    SelectResources(long heapBytes, int maxStatementCount) {
+        quotaBytes = Math.min(heapBytes / 8, 1L << 30);
+        constantQuotaBytes = quotaBytes / maxStatementCount;
+        budget = new MemoryBudget("the SELECTs", heapBytes / 6);
+        suspendedBudget = new MemoryBudget("the SELECTs whose clients do not read, and that are", heapBytes / 16);
+        readSlots = new SlotQueue(Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 2, maxStatementCount));
+    }
+
+    long getQuotaBytes() {
+        return quotaBytes;
+    }
+
+    Grant openGrant(SelectCursor cursor) {
+        return new Grant(cursor);
+    }
+
+    /** What one statement holds. Only its computing thread may call it. */
+    final class Grant implements AutoCloseable {
+        private final SelectCursor cursor;
+        private final MemoryBudget.Reservation reservation = budget.reserveBytes(0);
+        private final MemoryBudget.Reservation suspendedReservation = suspendedBudget.reserveBytes(0);
+        private SlotQueue.@Nullable Ticket ticket;
+        private boolean needsReadSlot;
+        private long operatorBytes;
+        /** The size of the batch that the client is receiving, if it is one large row. */
+        private long sentRowBytes;
+
+        private Grant(SelectCursor cursor) {
+            this.cursor = cursor;
+        }
+
+        /** Blocks until the statement may compute. */
+        void acquireSlot() {
+            if (ticket != null) {
+                return;
+            }
+            ticket = (needsReadSlot ? readSlots : constantSlots).createTicket();
+            if (!cursor.await(ticket.requestSlot(SLOT_TIMEOUT_SECONDS))) {
+                throw new AustralisException(
+                        AustralisException.Code.UNAVAILABLE,
+                        "the SELECT has waited " + SLOT_TIMEOUT_SECONDS
+                                + " s for others on this node; use another node");
+            }
+        }
+
+        /** Blocks until the statement may read stored rows. */
+        void acquireReadSlot() {
+            if (!needsReadSlot) {
+                releaseSlot();
+                needsReadSlot = true;
+            }
+            acquireSlot();
+        }
+
+        void setOperatorBytes(long byteCount) {
+            operatorBytes = byteCount;
+            reserveBytes(sentRowBytes);
+            if (!needsReadSlot) {
+                releaseSlot();
+                needsReadSlot = byteCount > constantQuotaBytes;
+                acquireSlot();
+            }
+        }
+
+        /**
+         * Passes {@code rows} to the client. If that is idle while others wait, the statement gives up its slot and its buffered input.
+         *
+         * @param inputSuspender discards that input, and returns the size of what remains
+         */
+        void emitRows(Batch rows, LongSupplier inputSuspender) {
+            long batchBytes = rows.estimateBytes();
+            long rowBytes = batchBytes > DividedBatchCodec.MAX_PART_BYTES ? batchBytes : 0;
+            reserveBytes(sentRowBytes + rowBytes);
+            if (!needsReadSlot) {
+                releaseSlot();
+            }
+            cursor.awaitReader(() -> {
+                if (ticket != null && readSlots.hasWaitingRequest()) {
+                    suspendedReservation.resize(SLICE_COPY_COUNT * inputSuspender.getAsLong() + batchBytes - rowBytes);
+                    releaseSlot();
+                }
+            });
+            sentRowBytes = rowBytes;
+            reserveBytes(sentRowBytes);
+            cursor.emitRows(rows);
+            acquireSlot();
+            suspendedReservation.resize(0);
+        }
+
+        /** Releases all but the memory of the last row, and blocks until the client has read that. */
+        void emitEnd(String completeness) {
+            releaseSlot();
+            operatorBytes = 0;
+            reserveBytes(sentRowBytes);
+            cursor.awaitReader(() -> {});
+            close();
+            cursor.emitEnd(completeness);
+        }
+
+        @Override
+        public void close() {
+            releaseSlot();
+            reservation.close();
+            suspendedReservation.close();
+        }
+
+        /** The operator that emits a row also counts it, but may finish before the client has read it. */
+        private void reserveBytes(long outputBytes) {
+            reservation.resize(Math.max(operatorBytes, outputBytes));
+        }
+
+        private void releaseSlot() {
+            if (ticket != null) {
+                ticket.close();
+                ticket = null;
+            }
+        }
+    }
+}
