@@ -183,9 +183,16 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
 
     @Override
     public void raiseReadLimit(int byteCount) {
-        MaxMessagesRecvByteBufAllocator allocator =
-                Objects.requireNonNull(channel).config().getRecvByteBufAllocator();
-        allocator.maxMessagesPerRead(Math.max(allocator.maxMessagesPerRead(), byteCount / TcpTransport.MAX_READ_BYTES));
+        getAllocator().maxMessagesPerRead(Math.max(getReadLimit(), byteCount) / TcpTransport.MAX_READ_BYTES);
+    }
+
+    /** Returns the most bytes that one poll reads. */
+    int getReadLimit() {
+        return getAllocator().maxMessagesPerRead() * TcpTransport.MAX_READ_BYTES;
+    }
+
+    private MaxMessagesRecvByteBufAllocator getAllocator() {
+        return Objects.requireNonNull(channel).config().getRecvByteBufAllocator();
     }
 
     @Override

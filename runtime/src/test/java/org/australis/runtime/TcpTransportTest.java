@@ -14,8 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,18 +22,10 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Transport;
-import org.australis.core.wire.WireReader;
 import org.australis.testkit.LoopbackPorts;
-import org.australis.transport.Endpoint;
-import org.australis.transport.Endpoints;
-import org.australis.transport.session.Service;
-import org.australis.transport.session.Session;
-import org.australis.transport.session.SessionHandler;
-import org.australis.transport.session.TrafficClass;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -164,42 +154,23 @@ class TcpTransportTest {
         assertThat(distinctTurns).hasSizeLessThanOrEqualTo(3);
     }
 
+    /** What one poll does read also depends on the kernel's receive buffer. */
     @Test
-    void busyNodeReadsMoreOfALiveLinkPerPollThanOfAnUnknownConnection() throws Exception {
-        int messageBytes = 4 << 10;
-        int messageCount = 2000;
-        BlockingQueue<Integer> messageTurns = new LinkedBlockingQueue<>();
-        AtomicInteger turnCount = new AtomicInteger();
-        startEndpoint(
-                "server",
-                server -> server.messenger().listen(Service.FEED, _ -> (session, _) -> {
-                    for (int index = 0; index < messageCount; index++) {
-                        session.send(writer -> writer.writeBytes(new byte[messageBytes]));
-                    }
-                }));
-        startEndpoint("far", reader -> {
-            reader.scheduler().scheduleRepeatedly(1, () -> {
-                turnCount.incrementAndGet();
-                assertDoesNotThrow(() -> Thread.sleep(30));
-            });
-            reader.messenger().connect("server", Service.FEED, TrafficClass.LIVE, new SessionHandler() {
-                @Override
-                public void onOpen(Session session) {
-                    session.send(writer -> writer.writeByte(0));
-                }
+    void raisedReadLimitAppliesToOneConnectionAndIsNeverLowered() throws Exception {
+        startEchoNode(Map.of());
+        ProcessEnvironment client = startNode("far", Map.of());
+        TcpConnection raised = (TcpConnection) connect(client);
+        TcpConnection other = (TcpConnection) connect(client);
+        assertThat(List.of(clientEvents.take(), clientEvents.take())).containsOnly(CONNECTED);
 
-                @Override
-                public void onMessage(Session session, WireReader message) {
-                    messageTurns.add(turnCount.get());
-                }
-            });
-        });
+        List<Integer> limits = client.compute(() -> {
+                    raised.raiseReadLimit(1 << 20);
+                    raised.raiseReadLimit(1);
+                    return List.of(raised.getReadLimit(), other.getReadLimit());
+                })
+                .join();
 
-        Map<Integer, Integer> byteCountsByTurn = new HashMap<>();
-        for (int index = 0; index < messageCount; index++) {
-            byteCountsByTurn.merge(messageTurns.take(), messageBytes, Integer::sum);
-        }
-        assertThat(Collections.max(byteCountsByTurn.values())).isGreaterThan(400 << 10);
+        assertThat(limits).containsExactly(1 << 20, 256 << 10);
     }
 
     @Test
@@ -302,16 +273,6 @@ class TcpTransportTest {
                 ProcessEnvironment.startNode(createConfig(socksPorts), name, directory.resolve(name));
         processes.add(process);
         return process;
-    }
-
-    private void startEndpoint(String name, Consumer<Endpoint> initializer) {
-        ProcessEnvironment node = startNode(name, Map.of());
-        node.compute(() -> {
-                    initializer.accept(
-                            Endpoints.createNode(name, createConfig(Map.of()), node.getEnvironment(), "token", ""));
-                    return true;
-                })
-                .join();
     }
 
     private void startEchoNode(Map<String, Integer> socksPorts) {

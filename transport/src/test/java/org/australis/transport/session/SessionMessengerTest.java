@@ -83,6 +83,16 @@ class SessionMessengerTest {
     }
 
     @Test
+    void nodeReadsMoreOfALiveLinkPerPollThanOfABulkLink() {
+        openSession(TrafficClass.BULK);
+        assertThat(world.getNetwork().getReadLimit("a", "b")).isZero();
+
+        openSession(TrafficClass.LIVE);
+
+        assertThat(world.getNetwork().getReadLimit("a", "b")).isEqualTo(1 << 20);
+    }
+
+    @Test
     void periodicDataReplacesTheHeartbeatsUntilItStops() {
         Session session = openSession(TrafficClass.LIVE);
         long frameCount = world.getNetwork().getFrameCount();
