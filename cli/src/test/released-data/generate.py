@@ -293,7 +293,8 @@ class Generator:
     def stop_cluster_during_ingest(self) -> None:
         """Leaves in the spool a segment that is not acknowledged, and rows that no boundary has passed."""
         rows = self.streams["detections", "1"]
-        command = self.build_command("ingest", "detections", "--region", "r01", "--stream", "1", "--marker", "#end")
+        options = ["--region", "r01", "--stream", "1", "--marker", "#end", "--from", "boundary"]
+        command = self.build_command("ingest", "detections", *options)
         with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as ingest:
 
             def write_rows(start_ms: int, end_ms: int, has_marker: bool) -> None:

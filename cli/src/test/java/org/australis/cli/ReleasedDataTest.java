@@ -76,7 +76,7 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cc10a336.zip", "8c515bd9.zip"})
+    @ValueSource(strings = {"cc10a336.zip", "8c515bd9.zip", "322e186d.zip"})
     void continuesAFailedQueryAndALogWithARefusedStream(String archiveName) throws IOException {
         extractArchive(ARCHIVE_DIRECTORY.resolve(archiveName));
         try (var _ = LocalCluster.start(directory.resolve("cluster"), new LocalClusterOptions(3, 1, WanProfile.OFF))) {
@@ -112,11 +112,14 @@ class ReleasedDataTest {
 
     /** The first rows of stream 1 are only in the spool, which an ingest of standard input recovers. */
     private void sendRemainingInput() throws IOException {
+        // With a capture, the segments can be sent before the message counts them.
+        String segmentCount =
+                Files.exists(directory.resolve("cluster/spool/detections.captures")) ? "\\d+" : "[1-9]\\d*";
         CommandResult result = CommandResult.runWithInput(
                 Files.readString(directory.resolve("remaining/1.csv")),
                 appendClusterOption("ingest", "detections", "--stream", "1", "--from=boundary", "--close"));
         assertThat(result.assertSuccess().errors())
-                .containsPattern("recovered [1-9]\\d* unacknowledged segments and [1-9]\\d* unsent rows");
+                .containsPattern("recovered " + segmentCount + " unacknowledged segments and [1-9]\\d* unsent rows");
         runCommand("ingest", "detections", directory.resolve("remaining/2.csv"), "--close")
                 .assertSuccess();
         runCommand("ingest", "notices", directory.resolve("remaining/notices.csv"), "--close")
