@@ -40,3 +40,10 @@ In one CI run beside a soak and a cluster, the nodes of `StreamLimitTest` (in it
 description ends a request's `ListingAdmission` while the description is still in memory.
 
 The cause of these two failures is in [copies of large messages](../copies-of-large-messages.md), and is removed.
+
+## One large segment through many queries
+
+The stress tester, a model, stopped both nodes with one segment of 3 MB through 200 stateless queries. Each output was held by its feed, by the delivery gate and by the history of live segments.
+A segment above 128 KiB now leaves the [feed's memory](N2087-stopped-readers-exhaust-heap.md) at once, and the other two hold it by a soft reference. A subscriber that had no credit
+fetches it instead, which can make tentative rows late on a node that is nearly out of heap.
+`LiveBroadcasterTest.subscriberWithoutCreditFetchesALargeSegmentWhoseMemoryWasNeeded` shows it. The sum of the quotas is unchanged.

@@ -2,6 +2,7 @@ package org.australis.dataflow;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -20,8 +21,17 @@ final class DeliveryGate {
     /** Beyond this, held rows wait only for {@link #minWaitNanos}. */
     private static final long MAX_HELD_BYTES = 1 << 20;
 
-    /** Live output that waits for the limit. {@code segment} is null for a confirmation, whose rows the subscribers already have. */
-    private record HeldOutput(Span span, @Nullable Segment segment, long digest, long originNanos, long heldNanos) {}
+    /**
+     * Live output that waits for the limit. {@code segment} is null for a confirmation, whose rows the subscribers already have. They
+     * fetch a segment that the collector has reclaimed.
+     */
+    private record HeldOutput(
+            Span span,
+            @Nullable Supplier<@Nullable Segment> segment,
+            long byteCount,
+            long digest,
+            long originNanos,
+            long heldNanos) {}
 
     private final Environment environment;
     private final LiveBroadcaster broadcaster;
@@ -68,7 +78,6 @@ final class DeliveryGate {
         } else if (segment.to() <= limit) {
             broadcaster.pushSegment(segment, originNanos);
         } else {
-            heldBytes += segment.estimateBytes();
             holdOutput(new Span(segment.from(), segment.to()), segment, 0, originNanos);
         }
     }
@@ -110,8 +119,8 @@ final class DeliveryGate {
             HeldOutput output = removeOutput();
             if (output.segment() == null) {
                 broadcaster.publishConfirmation(output.span(), output.digest());
-            } else {
-                broadcaster.pushSegment(output.segment(), output.originNanos());
+            } else if (output.segment().get() instanceof Segment segment) {
+                broadcaster.pushSegment(segment, output.originNanos());
             }
         }
         announceStableFrontier(stableFrontier);
@@ -144,8 +153,15 @@ final class DeliveryGate {
     }
 
     private void holdOutput(Span span, @Nullable Segment segment, long digest, long originNanos) {
+        long byteCount = segment == null ? 0 : segment.estimateBytes();
+        heldBytes += byteCount;
         heldOutputs.add(new HeldOutput(
-                span, segment, digest, originNanos, environment.clock().monotonicNanos()));
+                span,
+                segment == null ? null : segment.createReclaimableReference(),
+                byteCount,
+                digest,
+                originNanos,
+                environment.clock().monotonicNanos()));
         scheduleCheck(minWaitNanos);
     }
 
@@ -180,15 +196,15 @@ final class DeliveryGate {
     /** The subscribers fetch the span as stable once the limit has passed it. */
     private void expireOutput() {
         HeldOutput output = removeOutput();
-        if (output.segment() != null) {
+        if (output.segment() != null && output.segment().get() instanceof Segment segment) {
             overdueEnd = output.span().to();
-            broadcaster.pushSegment(output.segment().withMissing(createLabel()), output.originNanos());
+            broadcaster.pushSegment(segment.withMissing(createLabel()), output.originNanos());
         }
     }
 
     private HeldOutput removeOutput() {
         HeldOutput output = heldOutputs.remove();
-        heldBytes -= output.segment() == null ? 0 : output.segment().estimateBytes();
+        heldBytes -= output.byteCount();
         return output;
     }
 }

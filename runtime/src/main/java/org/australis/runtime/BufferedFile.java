@@ -140,7 +140,6 @@ final class BufferedFile implements Storage.File {
             callback.run();
             return;
         }
-        byte[] bytes = new byte[byteCount];
         Path absolutePath = context.root().resolve(path);
         long expectedReplacementCount = replacementCount;
         AtomicBoolean isAnswered = new AtomicBoolean();
@@ -151,11 +150,12 @@ final class BufferedFile implements Storage.File {
             context.loop().execute(callback);
         };
         queue.submit(
-                bytes.length,
+                byteCount,
                 () -> {
                     if (isAnswered.get()) {
                         return;
                     }
+                    byte[] bytes = new byte[byteCount];
                     boolean isRead = (isUncached && DirectReads.tryRead(absolutePath, position, bytes))
                             || tryRead(absolutePath, position, bytes);
                     context.loop().execute(() -> {
@@ -244,6 +244,10 @@ final class BufferedFile implements Storage.File {
 
     @Override
     public void overwrite(long position, byte[] bytes) {
+        // The copy below waits on the heap. Only a sync's marker, which is in the head, is small enough for any queue.
+        if (position + bytes.length > HEAD_BYTES && queue.isFailing()) {
+            queue.awaitOffset(queue.getSubmittedOffset());
+        }
         awaitCapacity(bytes.length);
         beginWrite();
         // Each sync replaces the marker in the head, which no read takes from a prefetch.

@@ -3,8 +3,10 @@ package org.australis.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -153,6 +155,26 @@ class WriteBehindStorageTest {
         disk.setFull(false);
         file.append(new byte[] {7}, 0, 1);
         assertThat(root.resolve("data")).hasBinaryContent(new byte[] {7});
+    }
+
+    @Test
+    void nothingWaitsOnTheHeapBehindAFailingWrite() throws Exception {
+        Storage.File file = storage.open("data");
+        file.append(createBytes(500_000), 0, 500_000);
+        awaitSync(file);
+        disk.setFull(true);
+        file.append(new byte[] {1}, 0, 1);
+        while (storage.getUsableBytes() > 0) {
+            LockSupport.parkNanos(1_000_000);
+        }
+
+        assertThatThrownBy(() -> file.overwrite(100, new byte[1000])).hasRootCauseMessage("No space left on device");
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        for (int index = 0; index < 100; index++) {
+            storage.prefetchUncached("data", 0, 500_000, () -> {});
+        }
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(5_000_000);
     }
 
     @Test

@@ -109,6 +109,11 @@ final class EventSequencer {
         return stableFrontier;
     }
 
+    /** Returns whether the next stable event replaces delivered tentative output. Live output overtakes only such a backlog. */
+    boolean isAtCorrection() {
+        return deliveredSpans.contains(stableFrontier, stableFrontier + 1);
+    }
+
     /** Returns STABLE, TENTATIVE or CORRECTING, as of the events delivered. */
     FeedState getState() {
         if (deliveredSpans.isEmpty()) {
@@ -158,8 +163,7 @@ final class EventSequencer {
      * correction. Nothing overtakes a backlog that replaces no tentative rows, since the reader's tentative rows would only grow.
      */
     private @Nullable Span findLiveSpanBehindCorrection() {
-        if (feed.getStableFrontier() == Timestamps.END
-                || !deliveredSpans.contains(stableFrontier, stableFrontier + 1)) {
+        if (feed.getStableFrontier() == Timestamps.END || !isAtCorrection()) {
             return null;
         }
         List<Span> gaps = deliveredSpans.findGaps(stableFrontier, feed.getStableFrontier());
@@ -187,7 +191,7 @@ final class EventSequencer {
     }
 
     private boolean tryDeliverStable() {
-        long end = feed.findStepEnd(stableFrontier, feed.getStableFrontier(), stepRowCount);
+        long end = feed.findDecodingStepEnd(stableFrontier, feed.getStableFrontier(), stepRowCount);
         if (!hasMemoryFor.test(feed.read(stableFrontier, end))) {
             return false;
         }
@@ -242,7 +246,7 @@ final class EventSequencer {
     }
 
     private boolean tryDeliverTentative(Span pending, Runnable statusListener) {
-        long end = feed.findStepEnd(pending.from(), pending.to(), stepRowCount);
+        long end = feed.findDecodingStepEnd(pending.from(), pending.to(), stepRowCount);
         if (!hasMemoryFor.test(feed.read(pending.from(), end))) {
             return false;
         }

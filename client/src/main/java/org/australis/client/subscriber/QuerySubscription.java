@@ -333,6 +333,9 @@ public final class QuerySubscription {
                 updateStall();
             }
             deliverEvents();
+            if (isSpoolFull()) {
+                disconnect();
+            }
         }
 
         @Override
@@ -371,8 +374,10 @@ public final class QuerySubscription {
             return;
         }
         if (versions != null && feed != null) {
-            pollReceiver(selectVersion(versions), feed);
-            pollLaterVersions(versions, now);
+            if (receiver != null || !isSpoolFull()) {
+                pollReceiver(selectVersion(versions), feed);
+                pollLaterVersions(versions, now);
+            }
         } else if (now - lastEventNanos > KEEPALIVE_NANOS) {
             statusTracker.recordStallCause(
                     List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)));
@@ -388,6 +393,14 @@ public final class QuerySubscription {
         if (!paused && now - lastEventNanos > KEEPALIVE_NANOS) {
             deliver(statusTracker.getStatus());
         }
+    }
+
+    /** Returns whether so much stable output waits for the reader that the replicas must not be read. Reading resumes at half of that. */
+    private boolean isSpoolFull() {
+        return feed != null
+                && sequencer != null
+                && !sequencer.isAtCorrection()
+                && feed.countStableBytes() > endpoint.capacities().spoolQuotaBytes() / (receiver == null ? 8 : 4);
     }
 
     private void pollLaterVersions(AdminMethods.QueryVersions known, long now) {

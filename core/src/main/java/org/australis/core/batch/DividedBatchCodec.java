@@ -68,6 +68,16 @@ public final class DividedBatchCodec {
                 : BatchCodec.readWideBatch(reader);
     }
 
+    /** Returns an upper bound of the heap size of an encoded batch with {@code rowCount} rows, which must be positive. It reads only a header. */
+    public static long estimateDecodedBytes(ChunkedBytes encodedBatch, int rowCount) {
+        WireReader reader = new WireReader(encodedBatch);
+        if (reader.readVarLong() == DIVISION_MARKER) {
+            reader.readVarLong();
+        }
+        // A value has at most 8 bytes and a NULL flag. Text is not compressed, so the encoding's size covers it.
+        return encodedBatch.getSize() + (reader.readVarInt() + 1L) * rowCount * (Long.BYTES + 1);
+    }
+
     /** Reads the rows of a batch in their order, without concatenating its parts. */
     public static List<Batch> readParts(WireReader reader) {
         List<Batch> parts = mapParts(reader, BatchCodec::readWideBatch);

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedMessage;
@@ -31,7 +32,13 @@ public final class LiveBroadcaster {
     private static final long HISTORY_BYTES = 512 << 10;
     private static final int CONFIRMATION_BYTES = 96;
 
-    private record Entry(FeedMessage message, long end, long publishNanos, int byteCount, boolean extendsOutput) {}
+    /** {@code message} yields null if the collector has reclaimed a large segment. */
+    private record Entry(
+            Supplier<@Nullable FeedMessage> message,
+            long end,
+            long publishNanos,
+            int byteCount,
+            boolean extendsOutput) {}
 
     private static final class Subscriber {
         final Session session;
@@ -152,7 +159,16 @@ public final class LiveBroadcaster {
     }
 
     private void pushData(FeedMessage.Data data, boolean extendsOutput) {
-        pushMessage(data, data.segment().to(), data.segment().estimateBytes(), extendsOutput);
+        Supplier<@Nullable Segment> reference = data.segment().createReclaimableReference();
+        long originNanos = data.originNanos();
+        pushMessage(
+                () -> {
+                    Segment segment = reference.get();
+                    return segment == null ? null : new FeedMessage.Data(segment, originNanos);
+                },
+                data.segment().to(),
+                data.segment().estimateBytes(),
+                extendsOutput);
     }
 
     public long getLiveFrontier() {
@@ -167,10 +183,10 @@ public final class LiveBroadcaster {
     public void publishConfirmation(Span span, long digest) {
         stableFrontier = Math.max(stableFrontier, span.to());
         pushHeldData();
-        pushMessage(new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES, false);
+        pushMessage(() -> new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES, false);
     }
 
-    private void pushMessage(FeedMessage message, long end, int byteCount, boolean extendsOutput) {
+    private void pushMessage(Supplier<@Nullable FeedMessage> message, long end, int byteCount, boolean extendsOutput) {
         expireHistory();
         history.add(new Entry(message, end, endpoint.monotonicNanos(), byteCount, extendsOutput));
         historyBytes += byteCount;
@@ -317,6 +333,12 @@ public final class LiveBroadcaster {
     }
 
     private static void sendEntry(Subscriber subscriber, Entry entry) {
-        subscriber.session.send(writer -> entry.message().write(writer, subscriber.labels));
+        FeedMessage message = entry.message().get();
+        if (message == null) {
+            subscriber.skippedSegments = true;
+            subscriber.needsStatus = true;
+        } else {
+            subscriber.session.send(writer -> message.write(writer, subscriber.labels));
+        }
     }
 }

@@ -53,10 +53,9 @@ final class BlockFiles {
     private long nextFileNumber;
     private long appendedBytes;
     private boolean closed;
-    private List<Segment> cachedBlock = List.of();
 
-    /** A block of one timestamp can fill a memory quota, and every feed would keep one for as long as it is not read. */
-    private SoftReference<List<Segment>> cachedLargeBlock = new SoftReference<>(List.of());
+    /** No quota counts it, and every feed would otherwise keep one for as long as it is not read again. */
+    private SoftReference<List<Segment>> cachedBlock = new SoftReference<>(List.of());
 
     BlockFiles(Storage storage, String directory) {
         this.storage = storage;
@@ -115,7 +114,7 @@ final class BlockFiles {
         addFile(file);
         end = file.getTo();
         if (block.getLast().isLarge()) {
-            cachedLargeBlock = new SoftReference<>(block);
+            cachedBlock = new SoftReference<>(block);
         }
     }
 
@@ -165,7 +164,7 @@ final class BlockFiles {
 
     /** Returns the block that contains {@code time}. It may end after the log does. Throws CORRUPT if it is damaged. */
     List<Segment> readBlock(long time) {
-        List<Segment> candidate = containsTime(cachedBlock, time) ? cachedBlock : cachedLargeBlock.get();
+        List<Segment> candidate = cachedBlock.get();
         if (candidate != null && containsTime(candidate, time)) {
             return candidate;
         }
@@ -174,11 +173,7 @@ final class BlockFiles {
             throw AustralisException.corrupt(
                     directory + " has a missing or corrupt record for " + new Span(time, recordDamage(time)));
         }
-        if (block.getLast().isLarge()) {
-            cachedLargeBlock = new SoftReference<>(block);
-        } else {
-            cachedBlock = block;
-        }
+        cachedBlock = new SoftReference<>(block);
         return block;
     }
 
@@ -204,8 +199,9 @@ final class BlockFiles {
 
     /** Deletes the files that end at or before {@code time}. */
     void trim(long time) {
-        if (!cachedBlock.isEmpty() && cachedBlock.getLast().to() <= time) {
-            cachedBlock = List.of();
+        List<Segment> block = cachedBlock.get();
+        if (block != null && !block.isEmpty() && block.getLast().to() <= time) {
+            cachedBlock.clear();
         }
         if (!damagedSpans.isEmpty()) {
             damagedSpans.remove(Timestamps.BEGINNING, time);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * that arrived early. The producer and each consumer hold one. Memory does not grow with the rows held.
  */
 public final class Feed {
+    /** The decoded size at which a reader's step ends. A block of 64 KiB can hold hundreds of megabytes of constant values. */
+    static final long DECODING_STEP_BYTES = 4 << 20;
+
     /** A spilled segment has about the size of a block, and moving it takes a read and a write. */
     private static final int MAX_MOVED_SEGMENT_COUNT = 16;
 
@@ -202,6 +205,22 @@ public final class Feed {
         return limit;
     }
 
+    /**
+     * Like {@link #findStepEnd}, for a reader that decodes the step. It also ends with the segment that takes the decoded size to
+     * {@link #DECODING_STEP_BYTES}. Throws like {@link #read}.
+     */
+    public long findDecodingStepEnd(long from, long limit, int maxRowCount) {
+        long end = findStepEnd(from, limit, maxRowCount);
+        long byteCount = 0;
+        for (Segment segment : read(from, end)) {
+            byteCount += segment.estimateDecodedBytes();
+            if (byteCount >= DECODING_STEP_BYTES) {
+                return segment.to();
+            }
+        }
+        return end;
+    }
+
     /** Discards the stable segments before {@code time}. Under a quota, this may advance the stable frontier. */
     public void trim(long time) {
         log.trim(time);
@@ -276,6 +295,11 @@ public final class Feed {
         if (!overlay.isEmpty() && log.countBytes() + overlay.getSpilledBytes() >= quotaBytes) {
             overlay.removeBefore(Timestamps.END);
         }
+    }
+
+    /** Returns about the size of the stable prefix that this process has stored and not trimmed. */
+    public long countStableBytes() {
+        return log.countBytes();
     }
 
     public boolean isStablePrefixFull() {

@@ -178,9 +178,12 @@ public final class Overlay {
     private List<Segment> findMergeableRun(Segment oldest) {
         List<Segment> run = new ArrayList<>();
         long byteCount = 0;
+        long decodedByteCount = 0;
         for (Segment next = segmentsByStart.get(oldest.from()); next != null; next = segmentsByStart.get(next.to())) {
             byteCount += next.estimateBytes();
+            decodedByteCount += next.estimateDecodedBytes();
             if (byteCount > blockBytes * 3L / 4
+                    || decodedByteCount > Feed.DECODING_STEP_BYTES
                     || next.payload().isSpilled()
                     || !next.payload().isWithin(next.from(), next.to())
                     || !next.getLabel()

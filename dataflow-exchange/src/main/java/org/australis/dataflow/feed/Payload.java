@@ -20,6 +20,7 @@ final class Payload {
     private final long minTime;
     private final long maxTime;
     private final int byteCount;
+    private final long decodedByteCount;
     private @Nullable ChunkedBytes bytes;
     private @Nullable RecordFile spillFile;
     private long spillPosition;
@@ -33,6 +34,7 @@ final class Payload {
         this.maxTime = maxTime;
         this.bytes = bytes;
         byteCount = bytes.getSize();
+        decodedByteCount = rowCount == 0 ? 0 : DividedBatchCodec.estimateDecodedBytes(bytes, rowCount);
     }
 
     static Payload encode(Batch rows) {
@@ -68,6 +70,10 @@ final class Payload {
 
     int getByteCount() {
         return byteCount;
+    }
+
+    long getDecodedByteCount() {
+        return decodedByteCount;
     }
 
     long getDigest() {

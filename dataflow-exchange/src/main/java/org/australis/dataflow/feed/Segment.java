@@ -1,6 +1,8 @@
 package org.australis.dataflow.feed;
 
+import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Span;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** All rows of one feed with a result time in {@code [from, to)}. It is stable if no input is missing. */
 public final class Segment {
     private static final int OBJECT_OVERHEAD_BYTES = 96;
-    private static final int MAX_CACHED_BYTES = 4 << 20;
+    private static final int MAX_CACHED_BYTES = 128 << 10;
 
     private final long from;
     private final long to;
@@ -97,7 +99,20 @@ public final class Segment {
         return OBJECT_OVERHEAD_BYTES + payload.getByteCount();
     }
 
-    /** Returns whether the segment exceeds what a step emits for several timestamps, so that no cache should retain it. */
+    /** Returns an upper bound of the heap that {@link #decodeParts} allocates. Constant columns take no encoded bytes per row. */
+    public long estimateDecodedBytes() {
+        return payload.getDecodedByteCount();
+    }
+
+    /**
+     * Returns a reference for a holder that no quota counts, and whose readers can fetch the segment from its feed instead. It
+     * yields null if the segment is large and the collector has needed its memory.
+     */
+    public Supplier<@Nullable Segment> createReclaimableReference() {
+        return isLarge() ? new SoftReference<>(this)::get : () -> this;
+    }
+
+    /** Returns whether the segment is too large for every feed of a process to retain one. */
     boolean isLarge() {
         return estimateBytes() > MAX_CACHED_BYTES;
     }

@@ -6,7 +6,10 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -15,6 +18,7 @@ import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.testkit.HeapPressure;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.TestNetwork;
@@ -45,6 +49,24 @@ class LiveBroadcasterTest {
 
         assertThat(sentMessages)
                 .anyMatch(message -> message instanceof FeedMessage.Status status && status.stableFrontier() == 100);
+    }
+
+    @Test
+    void subscriberWithoutCreditFetchesALargeSegmentWhoseMemoryWasNeeded() {
+        LiveBroadcaster broadcaster = new LiveBroadcaster(new TestNetwork().startNode("a"), 0, 0);
+        Session session = createSession();
+        broadcaster.addSubscriber(session, 0);
+        Column[] columns = {
+            new Column.Longs(LongStream.range(0, 50_000).map(RowHash::mix).toArray(), null)
+        };
+        broadcaster.pushSegment(Segment.create(0, 1, new Batch(50_000, new long[50_000], columns), List.of()), 0);
+
+        HeapPressure.clearSoftReferences();
+        allowedMessageCount = 3;
+        broadcaster.onWritable(session);
+
+        assertThat(sentMessages.subList(1, sentMessages.size()))
+                .containsExactly(new FeedMessage.Status(1, 1, List.of(), OriginTimeline.NO_ORIGIN, false, true));
     }
 
     @Test

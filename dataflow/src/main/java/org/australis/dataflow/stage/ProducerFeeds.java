@@ -106,13 +106,13 @@ public final class ProducerFeeds {
         return frontier;
     }
 
-    /** Returns a time in {@code (from, limit]} up to which each feed has one block, or its share of {@code maxRowCount}. */
+    /** Returns a time in {@code (from, limit]} up to which each feed has one block, or its share of {@code maxRowCount}, and a bounded decoded size. */
     public long findStepEnd(long from, long limit, int maxRowCount) {
         long end = limit;
         for (Producer producer : producers) {
             end = from < producer.start()
                     ? Math.min(end, producer.start())
-                    : producer.feed().findStepEnd(from, end, Math.ceilDiv(maxRowCount, producers.size()));
+                    : producer.feed().findDecodingStepEnd(from, end, Math.ceilDiv(maxRowCount, producers.size()));
         }
         return end;
     }
