@@ -23,6 +23,7 @@ import org.australis.ingest.log.RowTimeSearch;
 import org.australis.ingest.replication.EpochGuard;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
+import org.australis.ingest.replication.TransferMemory;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.CatalogReconciler;
@@ -64,6 +65,7 @@ final class HostedPartition implements Member.Listener {
             Catalog catalog,
             RegionTopology topology,
             EpochGuard epochGuard,
+            TransferMemory transferMemory,
             TableDefinition table,
             PartitionEntry entry,
             String directory,
@@ -82,7 +84,7 @@ final class HostedPartition implements Member.Listener {
                 TableIdentityEntry.findCreationTime(catalog.getSnapshot(), table.name()) == 0);
         scrubber = new LogScrubber(endpoint.environment(), store.getLog());
         upgrader = new ChunkUpgrader(endpoint.environment(), store.getLog(), directory);
-        member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
+        member = new Member(endpoint, catalog, topology, epochGuard, transferMemory, store, directory, entry, this);
         sequencer = new Sequencer(member);
         ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
         gateway = new SourceGateway(endpoint.environment(), catalog, member, sequencer, clockGuard);

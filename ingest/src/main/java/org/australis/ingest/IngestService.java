@@ -25,6 +25,7 @@ import org.australis.ingest.replication.EpochGuard;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.PeerAcceptor;
 import org.australis.ingest.replication.Probes;
+import org.australis.ingest.replication.TransferMemory;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.StreamCoordinator;
@@ -48,6 +49,7 @@ public final class IngestService implements LocalPartitions {
     private final RegionTopology topology;
     private final long maxChunkBytes;
     private final EpochGuard epochGuard;
+    private final TransferMemory transferMemory;
     private final CopyDirectories directories;
     private final DiskProbe diskProbe;
     private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
@@ -71,6 +73,7 @@ public final class IngestService implements LocalPartitions {
         this.topology = topology;
         this.maxChunkBytes = maxChunkBytes;
         epochGuard = new EpochGuard(endpoint.environment(), catalog);
+        transferMemory = new TransferMemory(endpoint.capacities());
         directories = new CopyDirectories(endpoint.environment());
         diskProbe = new DiskProbe(endpoint.environment());
     }
@@ -214,6 +217,7 @@ public final class IngestService implements LocalPartitions {
                             catalog,
                             topology,
                             epochGuard,
+                            transferMemory,
                             table,
                             entry,
                             directories.selectDirectory(entry, directory -> readLastPosition(table, directory)),
@@ -291,6 +295,13 @@ public final class IngestService implements LocalPartitions {
         }
     }
 
+    /** Completes with whether this node's disk is not full, and completes a sync. */
+    public CompletableFuture<Boolean> checkWritable() {
+        return diskProbe
+                .testDisk()
+                .thenApply(isWorking -> isWorking && DiskSpace.measure(endpoint.storage()) != DiskSpace.FULL);
+    }
+
     private CompletableFuture<Probes.Status> handleProbe(Probes.Request request) {
         CompletableFuture<Probes.Status> status = describeCopy(request);
         Member member = findMember(request.id());
@@ -315,7 +326,7 @@ public final class IngestService implements LocalPartitions {
                 latest,
                 epochGuard.getProcessId(),
                 latest != null && epochGuard.hasJoinedInThisProcess(endpoint.name(), latest),
-                DiskSpace.measure(endpoint.storage()) == DiskSpace.FULL));
+                DiskSpace.measure(endpoint.storage())));
     }
 
     private <R> CompletableFuture<R> coordinate(

@@ -78,7 +78,14 @@ public final class ClusterNode {
         if (voter != null) {
             voter.start();
         }
-        new NodeService(endpoint, catalog, voter, () -> createReplicaReport(voter != null && voter.isVoting())).start();
+        new NodeService(
+                        endpoint,
+                        catalog,
+                        voter,
+                        () -> ingest.checkWritable()
+                                .thenApply(isWritable ->
+                                        createReplicaReport(isWritable, voter != null && voter.isVoting())))
+                .start();
         tokens.start();
         catalog.start(this::listVotersByDistance);
         ingest.start();
@@ -184,9 +191,12 @@ public final class ClusterNode {
         fragments.getWorkMeter().setStepListener(listener);
     }
 
-    private ReplicaReport createReplicaReport(boolean isVoting) {
+    private ReplicaReport createReplicaReport(boolean isWritable, boolean isVoting) {
         return new ReplicaReport(
-                isVoting && catalog.isAvailable(), ingest.listCurrentPartitions(), fragments.listStatuses());
+                isWritable,
+                isVoting && catalog.isAvailable(),
+                ingest.listCurrentPartitions(),
+                fragments.listStatuses());
     }
 
     private List<String> listVotersByDistance() {

@@ -129,6 +129,25 @@ class NodeOperationsTest {
     }
 
     @Test
+    void erasedReplicaIsNoSurvivorWhileItsPeerIsSilent() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
+        RecordReader reader = script.createQuery("amounts", "regions = 'r2,r3'", "SELECT amount FROM readings");
+        List<String> replicas = script.cluster.listReplicas("amounts", -1);
+        script.commitSegment(1, 0, 10, new ScriptedCluster.Reading(5, 1));
+        script.waitUntilStable(reader, 10);
+        script.world.getProcess(replicas.getFirst()).crash();
+        script.world.runFor(5 * SECOND);
+        assertThat(checkStop(script.cluster, replicas.subList(0, 1)))
+                .noneMatch(reason -> reason.startsWith("fragment"));
+
+        script.world.getProcess(replicas.getLast()).eraseDisk();
+        script.world.runFor(5 * SECOND);
+
+        assertThat(checkStop(script.cluster, replicas.subList(0, 1)))
+                .anyMatch(reason -> reason.startsWith("fragment amounts"));
+    }
+
+    @Test
     void checkNamesWhatWouldLoseItsLastCurrentReplica() {
         ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
         SimulatedCluster cluster = script.cluster;

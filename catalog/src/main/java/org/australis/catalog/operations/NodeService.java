@@ -47,14 +47,14 @@ public final class NodeService {
     private final ClusterConfig config;
     private final ReplicatedCatalog catalog;
     private final @Nullable CatalogVoter voter;
-    private final Supplier<ReplicaReport> reportSupplier;
+    private final Supplier<CompletableFuture<ReplicaReport>> reportSupplier;
 
     /** {@code voter} is null unless this node is a catalog voter. */
     public NodeService(
             Endpoint endpoint,
             ReplicatedCatalog catalog,
             @Nullable CatalogVoter voter,
-            Supplier<ReplicaReport> reportSupplier) {
+            Supplier<CompletableFuture<ReplicaReport>> reportSupplier) {
         this.endpoint = endpoint;
         this.config = endpoint.config();
         this.catalog = catalog;
@@ -67,7 +67,7 @@ public final class NodeService {
         catalog.addReceiptListener(this::applyCatalog);
         applyCatalog(catalog.getReceivedState());
         Rpc rpc = endpoint.rpc();
-        rpc.register(GET_REPLICA_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
+        rpc.register(GET_REPLICA_REPORT, _ -> reportSupplier.get());
         rpc.register(NodeMethods.CHECK_STOP, request -> checkStop(new TreeSet<>(request.nodes())));
         rpc.registerWithCaller(NodeMethods.SET_STATE, this::handleStateRequest);
         rpc.register(NodeMethods.LIST_NODES, _ -> synchronizeCatalog().thenApply(this::listNodes));

@@ -7,8 +7,12 @@ import org.australis.protocol.admin.ClusterStatus;
 /**
  * What one node could take over from the others.
  *
+ * @param writable whether its disk has just completed a sync, and is not full
  * @param voting whether it counts in the catalog's quorum and is in contact with a leader
  * @param currentPartitions the entries of the ingest partitions that it could lead alone, with all retained rows
  */
 public record ReplicaReport(
-        boolean voting, List<PartitionEntry> currentPartitions, List<ClusterStatus.FragmentStatus> fragments) {}
+        boolean writable,
+        boolean voting,
+        List<PartitionEntry> currentPartitions,
+        List<ClusterStatus.FragmentStatus> fragments) {}

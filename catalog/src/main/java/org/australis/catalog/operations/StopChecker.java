@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
@@ -49,9 +50,16 @@ record StopChecker(
             }
         }
         for (PlacedFragment fragment : PlacedFragment.listFragments(snapshot)) {
-            if (isAffected(fragment.listReplicas()) && !keepsCurrentReplica(fragment)) {
+            if (isAffected(fragment.listReplicas()) && !keepsCurrentReplica(snapshot, fragment)) {
                 reasons.add(fragment.formatName() + " has no other current replica among " + fragment.listReplicas());
             }
+        }
+        if (!reasons.isEmpty()) {
+            laterReports.forEach((node, report) -> {
+                if (!report.writable() && !stoppedNodes.contains(node)) {
+                    reasons.add("node " + node + " cannot write, because its disk is full or its syncs hang");
+                }
+            });
         }
         return reasons;
     }
@@ -68,16 +76,33 @@ record StopChecker(
         return currentCount > 0 && currentCount == survivorCount;
     }
 
-    private boolean keepsCurrentReplica(PlacedFragment fragment) {
+    private boolean keepsCurrentReplica(CatalogSnapshot snapshot, PlacedFragment fragment) {
         List<FragmentStatus> earlierStatuses = listStatuses(
                 fragment,
                 fragment.listReplicas().stream().flatMap(node -> Stream.ofNullable(earlierReports.get(node))));
+        boolean haveStoppedReplicasAnswered = fragment.listReplicas().stream()
+                .filter(stoppedNodes::contains)
+                .allMatch(node -> earlierStatuses.stream()
+                        .anyMatch(status -> status.node().equals(node)));
+        long trimLimit = fragment.query().plan().scans().stream()
+                .mapToLong(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()))
+                .reduce(Timestamps.BEGINNING, Math::max);
         return listStatuses(fragment, streamSurvivors(fragment.listReplicas())).stream()
-                .anyMatch(survivor -> earlierStatuses.stream().allMatch(earlier -> hasReached(survivor, earlier)));
+                // A replica with a lost or an old disk cannot stand in for a silent one.
+                .filter(survivor -> haveStoppedReplicasAnswered || (survivor.frontierFinal() && !lacksInput(survivor)))
+                .anyMatch(survivor ->
+                        earlierStatuses.stream().allMatch(earlier -> hasReached(survivor, earlier, trimLimit)));
     }
 
-    private static boolean hasReached(FragmentStatus survivor, FragmentStatus earlier) {
+    private static boolean lacksInput(FragmentStatus status) {
+        return status.failure().equals(FragmentStatus.TRIMMED_INPUT);
+    }
+
+    /** A state that was copied from a peer cannot be computed again from trimmed input, so it counts only once it is durable. */
+    private static boolean hasReached(FragmentStatus survivor, FragmentStatus earlier, long trimLimit) {
         return !survivor.hasUnresolvedDamage()
+                && (!lacksInput(survivor) || lacksInput(earlier))
+                && survivor.checkpointTime() >= Math.min(earlier.checkpointTime(), trimLimit)
                 && survivor.stableFrontier() >= earlier.stableFrontier()
                 && (earlier.state() == FeedState.STALLED
                         || survivor.stableFrontier() == Timestamps.END
@@ -94,7 +119,8 @@ record StopChecker(
     private Stream<ReplicaReport> streamSurvivors(List<String> nodes) {
         return nodes.stream()
                 .filter(node -> !stoppedNodes.contains(node))
-                .flatMap(node -> Stream.ofNullable(laterReports.get(node)));
+                .flatMap(node -> Stream.ofNullable(laterReports.get(node)))
+                .filter(ReplicaReport::writable);
     }
 
     private boolean isAffected(List<String> nodes) {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.australis.core.AustralisException;
-import org.australis.core.io.Capacities;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EntryRange;
@@ -18,15 +17,12 @@ import org.slf4j.LoggerFactory;
  * backup restores their order. See journal/backlog-transfer.md.
  *
  * <p>Invariants: each block is sent once, and one that may be lost fails the round. The blocks that the backup has not
- * synced fit a window, which bounds its {@link BlockInbox}. Workers read the blocks, at normal
+ * synced fit a window, which bounds its {@link BlockInbox}. Unsent ones count in the node's {@link TransferMemory}. Workers read the blocks, at normal
  * priority because commits wait for them.
  */
 final class BacklogTransfer {
     private static final Logger LOG = LoggerFactory.getLogger(BacklogTransfer.class);
     private static final int MAX_STRIPE_COUNT = 8;
-    private static final int MAX_WINDOW_CREDIT_COUNT = 2 * MAX_STRIPE_COUNT;
-    private static final int HEAP_TO_WINDOW_RATIO = 4;
-    private static final int MAX_UNSENT_BLOCK_COUNT = 2 * EntryBlock.BLOCKS_PER_CREDIT;
 
     /** A queue on the link delays this many heartbeats in succession. A pause of either process delays fewer. */
     private static final int CONGESTED_HEARTBEAT_COUNT = 3;
@@ -40,7 +36,7 @@ final class BacklogTransfer {
     private final String backupName;
     private final PeerMessage.Round round;
     private final Runnable failureListener;
-    private final long windowBytes;
+    private final TransferMemory.Share memory;
     private final long startNanos;
     private final PacedTask task;
     /** Has the stripe index 0. This transfer does not close it. */
@@ -51,15 +47,11 @@ final class BacklogTransfer {
 
     private final Deque<EntryRange> unacknowledgedRanges = new ArrayDeque<>();
     private final Deque<ReadyBlock> readyBlocks = new ArrayDeque<>();
-    private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
     private long nextIndex;
     private long endIndex;
     private long acknowledgedIndex;
     private long unacknowledgedBytes;
     private long totalBytes;
-    /** The blocks that are being read or are ready. */
-    private int unsentBlockCount;
-
     private long probeBlockCount;
     private boolean isCompressible = true;
     private int delayedHeartbeatCount;
@@ -78,13 +70,9 @@ final class BacklogTransfer {
         this.backupName = backupName;
         this.round = round;
         this.failureListener = failureListener;
-        Capacities capacities = replica.endpoint.capacities();
-        windowBytes = Math.clamp(
-                capacities.heapBytes() / HEAP_TO_WINDOW_RATIO,
-                capacities.creditBytes(),
-                (long) MAX_WINDOW_CREDIT_COUNT * capacities.creditBytes());
         roundSession = session;
         task = new PacedTask(replica.endpoint, this::runStep);
+        memory = replica.transferMemory.openShare(backupName, task::scheduleSteps);
         startNanos = replica.endpoint.monotonicNanos();
     }
 
@@ -121,7 +109,7 @@ final class BacklogTransfer {
             return;
         }
         delayedHeartbeatCount = 0;
-        if (activeStripeCount < MAX_STRIPE_COUNT && (!isRangeRead() || unsentBlockCount > 0)) {
+        if (activeStripeCount < MAX_STRIPE_COUNT && (!isRangeRead() || memory.hasUnsentBlocks())) {
             if (activeStripeCount++ > stripes.size()) {
                 stripes.add(new Stripe(stripes.size() + 1));
             }
@@ -137,6 +125,7 @@ final class BacklogTransfer {
                 backupName,
                 (replica.endpoint.monotonicNanos() - startNanos) / Timestamps.MILLISECOND);
         closed = true;
+        memory.close();
         stripes.forEach(stripe -> stripe.session.close());
     }
 
@@ -156,20 +145,17 @@ final class BacklogTransfer {
     }
 
     private boolean tryReadBlock() {
-        if (isRangeRead() || unacknowledgedBytes >= windowBytes || unsentBlockCount >= MAX_UNSENT_BLOCK_COUNT) {
+        if (!memory.tryTakeTurn(!isRangeRead() && unacknowledgedBytes < memory.computeWindowBytes())) {
             return false;
         }
-        byte[] buffer = freeBuffers.isEmpty()
-                ? new byte[EntryBlock.getBufferBytes(replica.endpoint.capacities())]
-                : freeBuffers.pop();
         // With the entry that exceeds blockBytes, a block usually fits the reused buffers.
-        int blockBytes = buffer.length * 3 / 4;
+        int blockBytes = EntryBlock.getBufferBytes(replica.endpoint.capacities()) * 3 / 4;
         EntryRange range = replica.store.getLog().findRange(nextIndex, endIndex, blockBytes);
         nextIndex = range.endIndex();
         unacknowledgedRanges.add(range);
         unacknowledgedBytes += range.byteCount();
         totalBytes += range.byteCount();
-        unsentBlockCount++;
+        byte[] buffer = memory.acquireBuffer(Math.toIntExact(range.byteCount()));
         boolean triesCompression = isCompressible || ++probeBlockCount % COMPRESSION_PROBE_PERIOD == 0;
         Futures.addCallbacks(
                 replica.store
@@ -195,8 +181,7 @@ final class BacklogTransfer {
         for (int count = 0; count < activeStripeCount && !readyBlocks.isEmpty(); count++) {
             lastStripeIndex = (lastStripeIndex + 1) % activeStripeCount;
             if (trySendBlockOn(lastStripeIndex, readyBlocks.getFirst())) {
-                freeBuffers.push(readyBlocks.removeFirst().buffer());
-                unsentBlockCount--;
+                memory.releaseBuffer(readyBlocks.removeFirst().buffer());
                 return true;
             }
         }

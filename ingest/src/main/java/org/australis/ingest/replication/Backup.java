@@ -83,7 +83,7 @@ final class Backup {
         }
         requireCapacity();
         if (inbox != null && inbox.isEmpty()) {
-            inbox = null;
+            closeInbox();
         } else if (inbox != null) {
             // Its blocks have overtaken this entry.
             appendTask.scheduleSteps();
@@ -99,7 +99,7 @@ final class Backup {
             return;
         }
         if (inbox == null) {
-            inbox = new BlockInbox(replica.endpoint.capacities());
+            inbox = new BlockInbox(replica.endpoint.capacities(), replica.transferMemory);
         }
         inbox.addBlock(block);
         appendTask.scheduleSteps();
@@ -134,7 +134,14 @@ final class Backup {
 
     void close() {
         closed = true;
-        inbox = null;
+        closeInbox();
+    }
+
+    private void closeInbox() {
+        if (inbox != null) {
+            inbox.close();
+            inbox = null;
+        }
     }
 
     /** The exception ends the round. The next one begins with a sync, so the primary sends nothing until the queue has drained. */

@@ -24,7 +24,11 @@ final class BlockInbox {
     private final Deque<ByteBuffer> freePages = new ArrayDeque<>();
     private final byte[] buffer;
 
-    BlockInbox(Capacities capacities) {
+    private final TransferMemory memory;
+    private long allocatedBytes;
+
+    BlockInbox(Capacities capacities, TransferMemory memory) {
+        this.memory = memory;
         buffer = new byte[EntryBlock.getBufferBytes(capacities)];
     }
 
@@ -32,7 +36,7 @@ final class BlockInbox {
         return blocksByFirstIndex.isEmpty();
     }
 
-    /** Copies the bytes of {@code block}. */
+    /** Copies the bytes of {@code block}. Throws like {@link TransferMemory#reserveInboxBytes}. */
     void addBlock(EntryBlock block) {
         List<ByteBuffer> pages = new ArrayList<>();
         block.bytes().forEachChunk((bytes, offset, length) -> {
@@ -65,9 +69,17 @@ final class BlockInbox {
         return EntryBlock.decodeRecords(bytes, block.length(), block.rawLength());
     }
 
+    void close() {
+        memory.releaseInboxBytes(allocatedBytes);
+    }
+
     private ByteBuffer allocatePage() {
-        return freePages.isEmpty()
-                ? ByteBuffer.allocateDirect(Math.ceilDiv(buffer.length, PAGES_PER_BUFFER))
-                : freePages.pop();
+        if (!freePages.isEmpty()) {
+            return freePages.pop();
+        }
+        int pageBytes = Math.ceilDiv(buffer.length, PAGES_PER_BUFFER);
+        memory.reserveInboxBytes(pageBytes);
+        allocatedBytes += pageBytes;
+        return ByteBuffer.allocateDirect(pageBytes);
     }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
 
-/** Tests the disk of a node before it joins a replica set, by syncing an empty file. At most one sync is pending. */
+/** Tests the disk of a node before it joins a replica set or counts as a survivor, by syncing an empty file. At most one sync is pending. */
 public final class DiskProbe {
     private static final String PATH = "ingest-disk-probe";
 

@@ -55,12 +55,14 @@ public final class Member {
             Catalog catalog,
             RegionTopology topology,
             EpochGuard epochGuard,
+            TransferMemory transferMemory,
             PartitionStore store,
             String directory,
             PartitionEntry entry,
             Listener listener) {
         this.listener = listener;
-        replica = new Replica(endpoint, catalog, topology, epochGuard, store, directory, entry, new RoleSwitch());
+        replica = new Replica(
+                endpoint, catalog, topology, epochGuard, transferMemory, store, directory, entry, new RoleSwitch());
         peers = new PeerGroup(replica);
         setChanger = new SetChanger(replica, peers);
         election = new Election(replica, peers, setChanger);

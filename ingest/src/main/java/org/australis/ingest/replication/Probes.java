@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.io.Futures;
+import org.australis.ingest.store.DiskSpace;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.Term;
@@ -53,10 +54,10 @@ public final class Probes {
             boolean current,
             boolean hasPrimary,
             boolean hasDemand,
-            boolean diskFull,
+            DiskSpace diskSpace,
             boolean diskStalled) {
         public static Status createWithoutCopy(
-                @Nullable PartitionEntry entry, long processId, boolean current, boolean diskFull) {
+                @Nullable PartitionEntry entry, long processId, boolean current, DiskSpace diskSpace) {
             return new Status(
                     entry,
                     processId,
@@ -69,8 +70,12 @@ public final class Probes {
                     current,
                     false,
                     false,
-                    diskFull,
+                    diskSpace,
                     false);
+        }
+
+        public boolean diskFull() {
+            return diskSpace == DiskSpace.FULL;
         }
 
         public Status withDiskStalled(boolean stalled) {
@@ -86,7 +91,7 @@ public final class Probes {
                     current,
                     hasPrimary,
                     hasDemand,
-                    diskFull,
+                    diskSpace,
                     stalled);
         }
     }

@@ -74,6 +74,7 @@ final class Replica {
     final Catalog catalog;
     final RegionTopology topology;
     final PartitionStore store;
+    final TransferMemory transferMemory;
     final Owner owner;
     /** Distinguishes this process from earlier ones, whose acknowledgements may have been lost with a disk. */
     final long incarnation;
@@ -99,6 +100,7 @@ final class Replica {
             Catalog catalog,
             RegionTopology topology,
             EpochGuard epochGuard,
+            TransferMemory transferMemory,
             PartitionStore store,
             String directory,
             PartitionEntry entry,
@@ -107,6 +109,7 @@ final class Replica {
         this.catalog = catalog;
         this.topology = topology;
         this.epochGuard = epochGuard;
+        this.transferMemory = transferMemory;
         this.store = store;
         this.owner = owner;
         timeouts = new MemberTimeouts(endpoint.timeouts());
@@ -342,7 +345,7 @@ final class Replica {
                 copyState == CopyState.CURRENT,
                 hasPrimary,
                 hasDemand(),
-                isDiskFull(),
+                diskSpace,
                 isDiskStalled());
     }
 

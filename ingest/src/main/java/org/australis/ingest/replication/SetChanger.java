@@ -1,9 +1,11 @@
 package org.australis.ingest.replication;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +15,7 @@ import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.io.Futures;
+import org.australis.ingest.store.DiskSpace;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -217,6 +220,10 @@ final class SetChanger {
         List<String> members = replica.getEntry().members();
         List<String> available = new ArrayList<>(nodes);
         available.removeIf(node -> !isAvailable(node, statuses.get(node)));
+        // A newcomer copies the history only while its space is ample.
+        available.sort(Comparator.comparing(node -> !members.contains(node)
+                && !node.equals(replica.endpoint.name())
+                && Objects.requireNonNull(statuses.get(node)).diskSpace() != DiskSpace.AMPLE));
         if (replica.isMember() && !available.containsAll(members)) {
             // The set changes anyway, so a member that is about to stall leaves in the same epoch.
             available.removeIf(node ->

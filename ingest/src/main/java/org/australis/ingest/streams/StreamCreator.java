@@ -334,7 +334,8 @@ public final class StreamCreator {
                         new Probes.Request(ids.getFirst(), null, Term.NONE, true),
                         endpoint.timeouts().sessionTimeoutNanos())
                 .thenApply(statuses -> {
-                    // The first term needs every member, so one whose syncs hang could never be replaced.
+                    // The first term needs every member, so one that cannot write could never be replaced.
+                    statuses.values().removeIf(Probes.Status::diskFull);
                     // Several disks that fail the test together are more likely slow.
                     if (statuses.values().stream()
                                     .filter(Probes.Status::diskStalled)

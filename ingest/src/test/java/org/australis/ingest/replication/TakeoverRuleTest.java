@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.ingest.store.DiskSpace;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.Term;
@@ -23,7 +24,19 @@ class TakeoverRuleTest {
         LogOutline log =
                 new LogOutline(List.of(new LogPosition(new Term(1, 1, 0), 1), new LogPosition(term, 10)), lastIndex);
         Probes.Status currentStatus = new Probes.Status(
-                entry, 0, log.getLastPosition(), term, false, 0, true, false, true, false, false, false, false);
+                entry,
+                0,
+                log.getLastPosition(),
+                term,
+                false,
+                0,
+                true,
+                false,
+                true,
+                false,
+                false,
+                DiskSpace.AMPLE,
+                false);
 
         assertThat(TakeoverRule.hasCurrentWitnesses(entry, log, Map.of("c", currentStatus)))
                 .isEqualTo(expected);

@@ -27,8 +27,9 @@ final class DrainPlanner {
                 outputs.stream().mapToLong(FragmentStatus::stableFrontier).reduce(Timestamps.BEGINNING, Math::max);
         long end = Math.max(drain.end(), reportedEnd);
         boolean haveAllStopped = haveAllAnswered && outputs.stream().allMatch(FragmentStatus::hasStopped);
-        boolean needsFence =
-                drain.needsFence() || !haveAllAnswered || outputs.stream().anyMatch(output -> !output.frontierFinal());
+        boolean needsFence = drain.needsFence()
+                || !haveAllAnswered
+                || outputs.stream().anyMatch(output -> !output.frontierFinal() || ignoresDrop(output, drain));
         boolean isEndFinal = drain.isEndFinal()
                 || haveAllFinished
                 || end >= Math.min(version.span().to(), drain.resolveMaxEnd())
@@ -48,6 +49,11 @@ final class DrainPlanner {
         } else if (!next.equals(drain)) {
             transaction.put(DrainEntry.KIND, drain.toName(), next);
         }
+    }
+
+    /** A replica learns of the drop only once its catalog is synced. One that has would stop at the end of the previous round. */
+    private static boolean ignoresDrop(FragmentStatus output, DrainEntry drain) {
+        return drain.end() != Timestamps.BEGINNING && !output.hasStopped() && output.stableFrontier() >= drain.end();
     }
 
     /** Returns whether a replica's record is durable up to {@code end}. */

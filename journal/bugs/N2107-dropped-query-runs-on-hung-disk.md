@@ -1,0 +1,9 @@
+# N2107: a dropped query ran on while one replica's syncs hung
+
+Status: fixed
+
+- **Found by** the storage tester, a model. 60 s after the drop, the subscription had 272 stable rows of later input.
+- **Cause.** A replica learns of a drop only once its catalog is synced. It kept reporting later frontiers, and the drain's end followed them.
+- **Fix.** A replica that is still running at the end of the previous round makes the drain end at a fence, as a silent one does.
+- **Cost.** A replica that is caught between reaching that end and stopping causes a needless fence, so the record ends a few seconds later.
+- **Test.** `UnwritableDiskTest.dropEndsTheRecordWhileTheSyncsOfOneReplicaHang`.
