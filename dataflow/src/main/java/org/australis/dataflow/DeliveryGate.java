@@ -31,7 +31,12 @@ final class DeliveryGate {
             long byteCount,
             long digest,
             long originNanos,
-            long heldNanos) {}
+            long heldNanos) {
+        @Nullable
+        Segment findSegment() {
+            return segment == null ? null : segment.get();
+        }
+    }
 
     private final Environment environment;
     private final LiveBroadcaster broadcaster;
@@ -117,9 +122,10 @@ final class DeliveryGate {
         limit = newLimit;
         while (!heldOutputs.isEmpty() && heldOutputs.getFirst().span().to() <= limit) {
             HeldOutput output = removeOutput();
+            Segment segment = output.findSegment();
             if (output.segment() == null) {
                 broadcaster.publishConfirmation(output.span(), output.digest());
-            } else if (output.segment().get() instanceof Segment segment) {
+            } else if (segment != null) {
                 broadcaster.pushSegment(segment, output.originNanos());
             }
         }
@@ -196,7 +202,8 @@ final class DeliveryGate {
     /** The subscribers fetch the span as stable once the limit has passed it. */
     private void expireOutput() {
         HeldOutput output = removeOutput();
-        if (output.segment() != null && output.segment().get() instanceof Segment segment) {
+        Segment segment = output.findSegment();
+        if (segment != null) {
             overdueEnd = output.span().to();
             broadcaster.pushSegment(segment.withMissing(createLabel()), output.originNanos());
         }
