@@ -2,23 +2,41 @@ package org.australis.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.client.RowBuffer;
+import org.australis.client.Source;
+import org.australis.client.Subscriber;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.streams.StreamMethods;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.Directories;
 import org.australis.server.backup.ClusterBackup;
 import org.australis.server.backup.ClusterRestore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A backup repeats an attempt whose captures would restore another record. */
+/** A backup repeats an attempt whose captures fail, or would restore other rows. */
+@Timeout(120)
 class BackupAttemptTest {
+    private static final Instant START = Instant.parse("2020-01-01T00:00:00Z");
+    private static final int ROW_COUNT = 10_000;
+    private static final long END = Timestamps.fromInstant(START.plusMillis(ROW_COUNT));
+
     @TempDir
     Path directory;
 
@@ -55,6 +73,109 @@ class BackupAttemptTest {
         }
     }
 
+    /** A file in place of the directory of the hard links fails as a full disk does. */
+    @Test
+    void nodeThatCannotCaptureItsFilesIsAvoided() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 3);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+            sendRows(cluster);
+            String node = cluster.getClient().describeQuery("q").outputNodes().getFirst();
+            Files.createFile(clusterDirectory.getDataDirectory(node).resolve("snapshots"));
+
+            takeBackup(cluster, _ -> {});
+        }
+
+        assertRestoresAllRows(clusterDirectory);
+    }
+
+    @Test
+    void copyWithUndetectedDamageIsAvoided() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 3);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+            sendRows(cluster);
+            String node = cluster.getClient()
+                    .describeTable("t")
+                    .membersByRegion()
+                    .get("r01")
+                    .getFirst();
+            try (Stream<Path> paths =
+                            Files.walk(clusterDirectory.getDataDirectory(node).resolve("ingest"));
+                    RandomAccessFile chunk = new RandomAccessFile(
+                            paths.filter(path -> path.toString().matches(".*/log/[0-9]+\\.log"))
+                                    .findFirst()
+                                    .orElseThrow()
+                                    .toFile(),
+                            "rw")) {
+                chunk.seek(chunk.length() / 2);
+                chunk.writeBytes("damage");
+            }
+
+            takeBackup(cluster, _ -> {});
+        }
+
+        assertRestoresAllRows(clusterDirectory);
+    }
+
+    /** Without new input, a restarted replica of the first stage never learns that it has all earlier output. */
+    @Test
+    void restartedReplicaStandsInForASilentOne() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 3);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+            cluster.getClient()
+                    .executeSql("CREATE QUERY pairs WITH (parallelism = 2) AS"
+                            + " SELECT LAG(n) OVER (PARTITION BY MOD(n, 2) ORDER BY ts) AS previous_n FROM t");
+            sendRows(cluster);
+        }
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            TestCluster.waitUntil(() -> listFirstStageNodes(cluster).size() == 4);
+            cluster.stopNode(listFirstStageNodes(cluster).getFirst());
+
+            takeBackup(cluster, _ -> {});
+        }
+
+        assertRestoresAllRows(clusterDirectory);
+    }
+
+    private static List<String> listFirstStageNodes(TestCluster cluster) {
+        return cluster.getClient().getStatus("pairs").queries().getFirst().fragments().stream()
+                .filter(fragment -> fragment.stage() == 0)
+                .map(FragmentStatus::node)
+                .toList();
+    }
+
+    private static void sendRows(TestCluster cluster) {
+        try (Source source = cluster.getClient().openSource("t")) {
+            RowBuffer rows = new RowBuffer(source.getDefinition());
+            IntStream.range(0, ROW_COUNT).forEach(row -> rows.appendRow(START.plusMillis(row), row));
+            var _ = source.send(List.of("s"), Timestamps.BEGINNING, END, rows.takeRows());
+            source.flush();
+        }
+        TestCluster.waitUntil(() -> cluster.getClient().getStatus().queries().stream()
+                .flatMap(query -> query.fragments().stream())
+                .allMatch(fragment -> fragment.stableFrontier() == END));
+    }
+
+    private void assertRestoresAllRows(ClusterDirectory clusterDirectory) throws Exception {
+        try (TestCluster cluster = restoreCluster(clusterDirectory)) {
+            cluster.getClient().executeSql("CREATE QUERY copied WITH (start = 'earliest') AS SELECT n FROM t");
+            for (String query : List.of("q", "copied")) {
+                int rowCount = 0;
+                try (Subscriber subscriber = cluster.getClient().subscribe(query, Timestamps.BEGINNING)) {
+                    for (long frontier = Timestamps.BEGINNING; frontier < END; ) {
+                        if (subscriber.next() instanceof QueryEvent.Stable(long _, long to, Batch rows)) {
+                            frontier = to;
+                            rowCount += rows.rowCount();
+                        }
+                    }
+                }
+                assertThat(rowCount).isEqualTo(ROW_COUNT);
+            }
+        }
+    }
+
     private static void createQuery(TestCluster cluster) {
         cluster.getClient().executeSql("""
                 CREATE TABLE t (ts TIMESTAMP(6), n INT);
@@ -68,7 +189,7 @@ class BackupAttemptTest {
                         cluster.getDirectory().readConfig(),
                         directory.resolve("backup"),
                         retryListener)
-                .takeBackup(Duration.ofMinutes(1));
+                .takeBackup(Duration.ofSeconds(50));
     }
 
     private TestCluster restoreCluster(ClusterDirectory clusterDirectory) throws Exception {

@@ -139,6 +139,24 @@ public final class RecordFile {
         }
     }
 
+    /** Returns whether every checksum of {@code file} is valid. It may be empty, and may end with a part of a record that was never synced. */
+    public static boolean isIntact(Storage.File file) {
+        FileHeader header = FileHeader.tryRead(file);
+        SyncMarker marker = header != null && header.hasSyncMarker() ? SyncMarker.tryRead(file) : SyncMarker.INITIAL;
+        if (header == null || marker == null) {
+            return file.size() == 0;
+        }
+        RecordFile records = new RecordFile("", file, header);
+        long position = records.getFirstPosition();
+        for (int size = records.readRecordSize(position); size > 0; size = records.readRecordSize(position)) {
+            if (records.tryReadChunks(position) == null) {
+                return false;
+            }
+            position += size;
+        }
+        return position >= marker.syncedSize() && records.tryReadWithCorrectedLength(position) == null;
+    }
+
     /** Keeps a damaged file as {@code PATH.damaged}, for an operator to inspect, and returns that path. */
     public static String quarantineFile(Storage storage, String path, AustralisException cause) {
         return quarantineFile(storage, path, cause, () -> {});

@@ -15,6 +15,7 @@ import org.australis.catalog.CatalogImage;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Timestamps;
 import org.australis.server.backup.BackupMethods.Capture;
 import org.australis.server.backup.BackupMethods.CaptureRequest;
@@ -31,11 +32,18 @@ final class BackupAttempt {
     private final NodeSessions sessions;
     private final BlockStore blocks;
     private final FileDownloader downloader;
+    private final CopyFaults faults;
 
     /** The nodes that may reach the catalog leader, voters first. */
     private final Deque<String> catalogNodes = new ArrayDeque<>();
 
-    BackupAttempt(ClusterConfig config, NodeSessions sessions, BlockStore blocks, FileDownloader downloader) {
+    BackupAttempt(
+            ClusterConfig config,
+            NodeSessions sessions,
+            BlockStore blocks,
+            FileDownloader downloader,
+            CopyFaults faults) {
+        this.faults = faults;
         this.config = config;
         this.sessions = sessions;
         this.blocks = blocks;
@@ -63,7 +71,7 @@ final class BackupAttempt {
                 .forEach(capture -> requireResolvedFences(capture, catalog.image()));
         List<StoredFile> files = ConcurrentTasks.mapAll(
                         List.copyOf(sessions.getReports().keySet()),
-                        node -> downloadFiles(node, capturesByNode.getOrDefault(node, List.of())))
+                        node -> verifyFiles(node, downloadFiles(node, capturesByNode.getOrDefault(node, List.of()))))
                 .stream()
                 .flatMap(List::stream)
                 .toList();
@@ -90,7 +98,7 @@ final class BackupAttempt {
     private Map<String, List<Capture>> captureFiles(CatalogImage image) {
         Map<String, List<Capture>> capturesByNode = new ConcurrentHashMap<>();
         for (Map<String, CaptureRequest> round :
-                new CapturePlanner(image.state(), sessions.getReports(), sessions.getId()).planRounds()) {
+                new CapturePlanner(image.state(), sessions.getReports(), sessions.getId(), faults).planRounds()) {
             ConcurrentTasks.runAll(
                     round.entrySet(),
                     request -> capturesByNode
@@ -126,6 +134,24 @@ final class BackupAttempt {
         } finally {
             sessions.closeSession(node);
         }
+    }
+
+    /**
+     * Returns {@code files} unless one fails its own checksums. A damaged block stays in an output file after its repair, so
+     * such a file is accepted if its replica is selected again, for lack of an intact one.
+     */
+    private List<StoredFile> verifyFiles(String node, List<StoredFile> files) {
+        List<String> refusedPaths = new ArrayList<>();
+        for (StoredFile file : files) {
+            if (!RecordFile.isIntact(new StoredFileReader(blocks, file))
+                    && (faults.recordDamage(node, file.path()) || !file.path().contains("/stable/"))) {
+                refusedPaths.add(file.path());
+            }
+        }
+        if (!refusedPaths.isEmpty()) {
+            throw BackupMethods.createRetryError(node + " has damage in " + String.join(", ", refusedPaths));
+        }
+        return files;
     }
 
     private StoredCatalog downloadCatalog() {

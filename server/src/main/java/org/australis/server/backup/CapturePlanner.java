@@ -8,10 +8,13 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.FragmentId;
+import org.australis.ingest.RetainedCopy;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.server.backup.BackupMethods.CaptureRequest;
 import org.australis.server.backup.BackupMethods.NodeReport;
@@ -26,8 +29,10 @@ final class CapturePlanner {
     private final CatalogSnapshot catalog;
     private final Map<String, NodeReport> reportsByNode;
     private final long sessionId;
+    private final CopyFaults faults;
 
-    CapturePlanner(CatalogSnapshot catalog, Map<String, NodeReport> reportsByNode, long sessionId) {
+    CapturePlanner(CatalogSnapshot catalog, Map<String, NodeReport> reportsByNode, long sessionId, CopyFaults faults) {
+        this.faults = faults;
         this.catalog = catalog;
         this.reportsByNode = reportsByNode;
         this.sessionId = sessionId;
@@ -61,7 +66,7 @@ final class CapturePlanner {
         return partition.members().stream()
                 .filter(node ->
                         findReport(node).anyMatch(report -> report.partitions().contains(partition)))
-                .findFirst()
+                .min(faults.createNodeOrder(RetainedCopy.formatRestoredDirectory(partition.id())))
                 .orElseThrow(() -> createMissingCopyError("ingest partition " + partition.id(), partition.members()));
     }
 
@@ -73,8 +78,7 @@ final class CapturePlanner {
         long durableEnd =
                 statuses.stream().mapToLong(FragmentStatus::checkpointTime).reduce(Timestamps.BEGINNING, Math::max);
         return statuses.stream()
-                // A replica with a lost or an old disk cannot stand in for a silent one.
-                .filter(status -> haveAllAnswered || status.frontierFinal())
+                .filter(status -> haveAllAnswered || canReplaceSilentReplica(fragment.query(), status, inputStart))
                 .filter(status -> status.stableFrontier() >= durableEnd
                         && !status.hasUnresolvedDamage()
                         && !status.failure().equals(FragmentStatus.TRIMMED_INPUT))
@@ -82,8 +86,17 @@ final class CapturePlanner {
                 // Such a replica may also have copied a peer's state, and not have saved it yet.
                 .filter(status -> status.checkpointTime() >= Math.min(durableEnd, inputStart))
                 .map(FragmentStatus::node)
-                .findFirst()
+                .min(faults.createNodeOrder(createFragmentId(fragment).toDirectory()))
                 .orElseThrow(() -> createMissingCopyError(fragment.formatName(), fragment.listReplicas()));
+    }
+
+    /** A replica that has restarted may lack output of a silent one. It suffices if the restored cluster can compute that again. */
+    private boolean canReplaceSilentReplica(QueryEntry version, FragmentStatus status, long inputStart) {
+        RecordEndEntry recordEnd = RecordEndEntry.find(catalog, version);
+        return status.frontierFinal()
+                || (version.holdsInput(catalog)
+                        ? status.checkpointTime() >= inputStart
+                        : recordEnd != null && status.stableFrontier() >= recordEnd.end());
     }
 
     /** Returns a time from which a checkpoint of {@code fragment} finds all of its input. */

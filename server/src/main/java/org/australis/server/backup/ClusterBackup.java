@@ -66,9 +66,10 @@ public final class ClusterBackup {
             throws InterruptedException {
         Long firstFailureNanos = null;
         String lastCause = "";
+        CopyFaults faults = new CopyFaults();
         while (true) {
-            try (NodeSessions sessions = new NodeSessions(client)) {
-                return new BackupAttempt(config, sessions, blocks, downloader)
+            try (NodeSessions sessions = new NodeSessions(client, faults)) {
+                return new BackupAttempt(config, sessions, blocks, downloader, faults)
                         .copyCluster(catalogId -> requireSameCluster(previous, catalogId));
             } catch (AustralisException exception) {
                 firstFailureNanos = Objects.requireNonNullElse(firstFailureNanos, System.nanoTime());

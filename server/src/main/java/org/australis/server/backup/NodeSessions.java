@@ -17,11 +17,13 @@ final class NodeSessions implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
     private final AustralisClient client;
+    private final CopyFaults faults;
     private final long id = new SecureRandom().nextLong();
     private final Map<String, NodeReport> reportsByNode = new ConcurrentSkipListMap<>();
 
-    NodeSessions(AustralisClient client) {
+    NodeSessions(AustralisClient client, CopyFaults faults) {
         this.client = client;
+        this.faults = faults;
     }
 
     void openSessions(List<String> nodes) {
@@ -42,11 +44,19 @@ final class NodeSessions implements AutoCloseable {
         return reportsByNode;
     }
 
+    /** An INTERNAL error, as of a full disk, becomes UNAVAILABLE, since the next attempt prefers other nodes. */
     <Q, R> R callNode(String node, RpcMethod<Q, R> method, Q request) {
         try {
             return client.callNode(node, method, request, CALL_TIMEOUT);
         } catch (AustralisException exception) {
-            throw new AustralisException(exception.code(), node + ": " + exception.getMessage(), exception);
+            // The failure of another node interrupts this call.
+            if (!Thread.currentThread().isInterrupted()) {
+                faults.recordFailure(node);
+            }
+            AustralisException.Code code = exception.code() == AustralisException.Code.INTERNAL
+                    ? AustralisException.Code.UNAVAILABLE
+                    : exception.code();
+            throw new AustralisException(code, node + ": " + exception.getMessage(), exception);
         }
     }
 
