@@ -39,6 +39,10 @@ final class CatalogCopy {
         }
         visibleState = receivedState;
         compactionRequired = log.isCompactionRequired();
+        if (compactionRequired && receivedState.getVersion() > 0) {
+            // The present format keeps an earlier release from starting on a directory that this one has run in.
+            storeState(receivedState.createDelta(0));
+        }
     }
 
     long getCatalogId() {
@@ -98,23 +102,28 @@ final class CatalogCopy {
     private void applyDelta(CatalogDelta delta) {
         CatalogState nextState = receivedState.applyDelta(delta);
         receivedState = nextState;
+        storeState(delta);
+        log.runWhenDurable(() -> {
+            visibleState = nextState;
+            changeListener.run();
+        });
+        receiptListener.run();
+    }
+
+    /** Stores the received state, which {@code delta} has led to. */
+    private void storeState(CatalogDelta delta) {
         try {
-            if (compactionRequired || log.getSizeBytes() > MIN_COMPACTION_BYTES + 2 * nextState.getSizeBytes()) {
-                log.compact(encodeRecord(nextState.createDelta(0)));
+            if (compactionRequired || log.getSizeBytes() > MIN_COMPACTION_BYTES + 2 * receivedState.getSizeBytes()) {
+                log.compact(encodeRecord(receivedState.createDelta(0)));
                 compactionRequired = false;
             } else {
                 log.append(encodeRecord(delta));
             }
         } catch (UncheckedIOException exception) {
             // A node with a full disk must still learn of the changes that let it drain.
-            LOG.warn("cannot store catalog version {}: {}", nextState.getVersion(), exception.getMessage());
+            LOG.warn("cannot store catalog version {}: {}", receivedState.getVersion(), exception.getMessage());
             compactionRequired = true;
         }
-        log.runWhenDurable(() -> {
-            visibleState = nextState;
-            changeListener.run();
-        });
-        receiptListener.run();
     }
 
     private byte[] encodeRecord(CatalogDelta delta) {

@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
@@ -70,6 +71,42 @@ class RestoreTimeTest {
         assertThat(getStatus("3").restoreTime()).isNotEqualTo(Timestamps.BEGINNING);
     }
 
+    @Test
+    void tableThatIsCreatedAgainDuringTheHoldHasARestoreTime() {
+        String definition = " (ts TIMESTAMP(6))";
+        restoreNodesAfter(() -> script.cluster.executeSql("CREATE TABLE lost" + definition), nodes);
+
+        script.cluster.executeSql("CREATE TABLE lost" + definition);
+        script.cluster.await(script.cluster.getAdmin().releaseCluster());
+        script.cluster.executeSql("CREATE TABLE later" + definition);
+        script.createStream("lost", 2);
+        script.createStream("later", 3);
+
+        assertThat(getStatus("2").restoreTime()).isNotEqualTo(Timestamps.BEGINNING);
+        assertThat(getStatus("3").restoreTime()).isEqualTo(Timestamps.BEGINNING);
+    }
+
+    @Test
+    void replacementDuringTheHoldNeedsItsBoundary() {
+        script.cluster.executeSql("CREATE QUERY q AS SELECT amount FROM readings");
+        script.commitSegment(1, 0, 5);
+        String statement = "CREATE OR REPLACE QUERY q AS SELECT -amount AS amount FROM readings";
+        restoreNodesAfter(
+                () -> {
+                    script.commitSegment(1, 5, 10);
+                    script.cluster.executeSql(statement);
+                },
+                nodes);
+
+        assertThatThrownBy(() -> script.cluster.executeSql(statement)).hasMessageContaining("give the boundary");
+        assertThat(script.cluster
+                        .executeSql(statement.replace("q AS", "q WITH (boundary = '1970-01-01T00:00:10Z') AS"))
+                        .results()
+                        .getFirst()
+                        .message())
+                .isEqualTo("replaced query q at 1970-01-01T00:00:10Z");
+    }
+
     private void restoreNodesAfter(Runnable lostAction, List<SimulatedProcess> restoredNodes) {
         script.world.runFor(2 * SECOND);
         List<SimulatedDisk> backups =
@@ -78,6 +115,9 @@ class RestoreTimeTest {
         script.world.runFor(2 * SECOND);
         restoredNodes.forEach(SimulatedProcess::crash);
         restoredNodes.forEach(node -> node.restoreDisk(backups.get(restoredNodes.indexOf(node))));
+        if (restoredNodes.equals(nodes)) {
+            script.cluster.getCatalogChecker().recordRestore();
+        }
         restoredNodes.forEach(SimulatedProcess::restart);
         script.world.runFor(20 * SECOND);
     }

@@ -8,12 +8,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
-import org.australis.catalog.metadata.DisplacementEntry;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
-import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
@@ -85,9 +83,7 @@ public final class PlanUpgrader {
         QueryEntry query = queries.get(Math.floorMod(roundCount++, queries.size()));
         Futures.addCallbacks(
                 QueryNodes.fetchFragments(query, statusFetcher)
-                        .thenCompose(nodes -> nodes.haveAllReplicasAnswered() || needsStop(catalog.getSnapshot(), query)
-                                ? commitChange(query, draft -> upgradeQuery(draft, query, nodes))
-                                : CompletableFuture.completedFuture(false))
+                        .thenCompose(nodes -> commitChange(query, draft -> upgradeQuery(draft, query, nodes)))
                         .exceptionallyCompose(error -> recordRefusal(query, Futures.unwrapError(error))),
                 _ -> finishRound(PERIOD_NANOS),
                 error -> {
@@ -126,7 +122,7 @@ public final class PlanUpgrader {
 
     private CompletableFuture<Boolean> upgradeQuery(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
         if (!isChecked(draft.getSnapshot(), query)) {
-            return scheduler.offload(() -> putCheck(draft, query, checkPlan(draft, query, nodes)));
+            return scheduler.offload(() -> putVerdict(draft, nodes, checkPlan(draft, query, nodes)));
         }
         boolean needsStop = needsStop(draft.getSnapshot(), query);
         if (!needsStop && nodes.hasDuplicateState(draft.getSnapshot())) {
@@ -142,7 +138,7 @@ public final class PlanUpgrader {
                                     endpoint, catalog, draft, List.of(query), fence -> putStop(draft, query, fence))
                             : scheduler
                                     .offload(() -> checkPlan(draft, query, nodes))
-                                    .thenCompose(comparison -> replacePlan(draft, query, comparison));
+                                    .thenCompose(comparison -> replacePlan(draft, nodes, comparison));
                 });
     }
 
@@ -174,7 +170,8 @@ public final class PlanUpgrader {
     /** A restore may have undone a replacement, whose boundary only an operator knows. Any other one could change delivered rows. */
     private static PlanComparison checkPlan(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
         draft.requireUnchanged(RestoreEntry.KIND, RestoreEntry.NAME);
-        PlanComparison comparison = PlanComparison.comparePlans(query, nodes.hasEndedStage(), draft);
+        PlanComparison comparison =
+                PlanComparison.comparePlans(query, nodes.haveAllReplicasAnswered() && nodes.hasEndedStage(), draft);
         return comparison.replacement() != null
                         && draft.getSnapshot().find(RestoreEntry.KIND, RestoreEntry.NAME) != null
                 ? PlanComparison.requireStatement(
@@ -182,15 +179,22 @@ public final class PlanUpgrader {
                 : comparison;
     }
 
-    private CompletableFuture<Boolean> replacePlan(CatalogDraft draft, QueryEntry query, PlanComparison comparison) {
+    private CompletableFuture<Boolean> replacePlan(CatalogDraft draft, QueryNodes nodes, PlanComparison comparison) {
+        QueryEntry query = nodes.query();
         QueryPlan plan = comparison.replacement();
         if (plan == null) {
-            return CompletableFuture.completedFuture(putCheck(draft, query, comparison));
+            return CompletableFuture.completedFuture(putVerdict(draft, nodes, comparison));
         }
         return replacer.replacePlan(query, plan, draft).thenApply(boundary -> {
             LOG.info("Replacing the outdated plan of query {} at {}", query.name(), Timestamps.format(boundary));
             return true;
         });
+    }
+
+    /** A silent replica may have a stage that has ended alone, so only a problem is recorded without it. */
+    private static boolean putVerdict(CatalogDraft draft, QueryNodes nodes, PlanComparison comparison) {
+        return (nodes.haveAllReplicasAnswered() || !comparison.problem().isEmpty())
+                && putCheck(draft, nodes.query(), comparison);
     }
 
     private static boolean putCheck(CatalogDraft draft, QueryEntry query, PlanComparison comparison) {
@@ -214,7 +218,7 @@ public final class PlanUpgrader {
         return !isChecked(snapshot, query)
                 || needsStop(snapshot, query)
                 || (Objects.requireNonNull(PlanCheckEntry.find(snapshot, query)).isReplaceable()
-                        && hasFinalPlacement(snapshot, query));
+                        && QueryFailures.read(snapshot, query).findQueryFailure() == null);
     }
 
     private static boolean isChecked(CatalogSnapshot snapshot, QueryEntry query) {
@@ -231,12 +235,5 @@ public final class PlanUpgrader {
                 && !check.isReplaceable()
                 && !check.isStopped()
                 && QueryFailures.read(snapshot, query).findQueryFailure() == null;
-    }
-
-    /** The next version inherits the replicas, so none of them may be failed, moving or outside its region. */
-    private static boolean hasFinalPlacement(CatalogSnapshot snapshot, QueryEntry query) {
-        return QueryFailures.read(snapshot, query).entries().isEmpty()
-                && snapshot.list(ReplacementEntry.KIND).stream().noneMatch(entry -> entry.queryId() == query.id())
-                && snapshot.list(DisplacementEntry.KIND).stream().noneMatch(entry -> entry.queryId() == query.id());
     }
 }

@@ -152,7 +152,7 @@ public final class QueryRecoverer {
     }
 
     /** Returns the version without the extra replicas of its unfinished replacements. */
-    private static QueryEntry removeAddedReplicas(CatalogSnapshot snapshot, QueryEntry version) {
+    static QueryEntry removeAddedReplicas(CatalogSnapshot snapshot, QueryEntry version) {
         QueryEntry result = version;
         for (ReplacementEntry entry : snapshot.list(ReplacementEntry.KIND)) {
             if (entry.queryId() == version.id()) {

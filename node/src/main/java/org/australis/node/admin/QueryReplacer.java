@@ -8,11 +8,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.DisplacementEntry;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
@@ -90,6 +92,17 @@ final class QueryReplacer {
 
     private CompletableFuture<String> putSuccessor(
             Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, CatalogDraft draft) {
+        if (statement.options().boundary().isEmpty()
+                && draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) != null) {
+            throw statement
+                    .position()
+                    .createError(
+                            AustralisException.Code.CONFLICT,
+                            "the cluster has been restored, so subscribers may have stable rows of query "
+                                    + oldVersion.name()
+                                    + " beyond its restored input; to repeat a replacement, give the boundary that its reply named;"
+                                    + " otherwise run 'australis nodes release', and let the sources continue first");
+        }
         return reserveStartAfterFailure(draft, oldVersion, candidate)
                 .thenCompose(start -> replaceVersions(statement, oldVersion, candidate, start, draft))
                 .thenApply(boundary -> {
@@ -217,7 +230,20 @@ final class QueryReplacer {
                 oldVersion.scans().stream()
                         .map(scan -> new QueryEntry.ScanAssignment(scan.deadlineNanos(), Long.MAX_VALUE))
                         .toList(),
-                oldVersion.stages());
+                QueryRecoverer.removeAddedReplicas(draft.getSnapshot(), oldVersion)
+                        .stages());
+        for (DisplacementEntry entry : draft.getSnapshot().list(DisplacementEntry.KIND)) {
+            if (entry.queryId() == oldVersion.id()) {
+                DisplacementEntry inherited = new DisplacementEntry(
+                        candidate.name(),
+                        candidate.id(),
+                        entry.stage(),
+                        entry.partition(),
+                        entry.node(),
+                        entry.homeRegion());
+                draft.putCompanionEntry(DisplacementEntry.KIND, inherited.toName(), inherited);
+            }
+        }
         return QueryFence.editAtFence(
                 endpoint,
                 catalog,

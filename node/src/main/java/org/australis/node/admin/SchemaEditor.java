@@ -10,6 +10,8 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.RestoreEntry;
+import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.catalog.metadata.ViewEntry;
@@ -53,6 +55,10 @@ final class SchemaEditor {
     private String createTable(TableDefinition definition) {
         requireUnusedName(definition.name());
         draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
+        RestoreHoldEntry hold = draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
+        if (hold != null) {
+            draft.putEntry(RestoreEntry.KIND, RestoreEntry.NAME, new RestoreEntry(hold.time()));
+        }
         draft.putCompanionEntry(TableIdentityEntry.KIND, definition.name(), new TableIdentityEntry(wallNanos));
         return "created table " + definition.name();
     }

@@ -54,6 +54,22 @@ class OutdatedPlanTest {
     }
 
     @Test
+    void planIsReplacedWhileOneOfItsReplicasIsDown() {
+        QueryEntry former = createFormerQuery("AS " + SELECT_CELL + "events", "HEALPIX_V2", "HEALPIX");
+        cluster.world
+                .getProcess(former.listOutputNodes().stream()
+                        .filter(node -> !node.equals("r01-n01"))
+                        .findFirst()
+                        .orElseThrow())
+                .crash();
+
+        cluster.world.runFor(20 * SECOND);
+
+        assertThat(getQuery().id()).isNotEqualTo(former.id());
+        assertThat(getQuery().plan()).isEqualTo(former.plan());
+    }
+
+    @Test
     void unchangedPlanIsKept() {
         QueryEntry expected = createFormerQuery("AS SELECT snr FROM bright", "", "");
 
