@@ -95,10 +95,7 @@ public final class IngestService implements LocalPartitions {
                         request.id(),
                         coordinator -> coordinator.getRetainedFrom(
                                 request, catalog.getSnapshot().getVersion())));
-        rpc.register(
-                StreamMethods.GET_PROGRESS,
-                id -> coordinate(id, coordinator -> coordinator.describe(new StreamMethods.DescribeRequest(id, true)))
-                        .thenApply(StreamMethods.Progress::fromDescription));
+        rpc.register(StreamMethods.GET_PROGRESS, id -> coordinate(id, coordinator -> coordinator.getProgress(id)));
         rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinator::getBoundaries));
         rpc.register(
                 StreamMethods.LIST_CLOSED,

@@ -41,6 +41,10 @@ public final class StreamAdministration {
     private final CallerCheck callerCheck;
     private final Optional<StreamVersionGuard> versionGuard;
 
+    /** {@code confirmedStreams} has the statuses that include all that was committed before the request. The others are lower bounds. */
+    public record TableStatus(
+            List<ClusterStatus.StreamStatus> streams, List<ClusterStatus.StreamStatus> confirmedStreams) {}
+
     public StreamAdministration(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
         this(endpoint, catalog, topology, CallerCheck.LOCAL, null);
     }
@@ -190,34 +194,41 @@ public final class StreamAdministration {
     }
 
     /** Returns the status of each stream. The state is "unknown" where no member of the partition answers. */
-    public CompletableFuture<List<ClusterStatus.StreamStatus>> listStreamStatuses(String table) {
+    public CompletableFuture<TableStatus> fetchTableStatus(String table) {
         return describeStreams(table).thenApply(descriptions -> {
             // The log of another region can hold a refused stream of the same name.
             Map<List<String>, ClusterStatus.StreamStatus> statuses = new HashMap<>();
             descriptions.forEach(description -> description
                     .streams()
                     .forEach(status -> statuses.put(List.of(status.region(), status.name()), status)));
-            return catalog.getSnapshot().get(TableEntry.KIND, table).streams().stream()
-                    .map(stream -> statuses.getOrDefault(
-                            List.of(stream.region(), stream.name()),
-                            new ClusterStatus.StreamStatus(
-                                    table,
-                                    stream.name(),
-                                    stream.site(),
-                                    stream.region(),
-                                    "unknown",
-                                    stream.start(),
-                                    stream.start(),
-                                    List.of(),
-                                    List.of(),
-                                    0,
-                                    false,
-                                    0,
-                                    endpoint.environment().clock().wallNanos(),
-                                    Timestamps.BEGINNING,
-                                    Timestamps.BEGINNING,
-                                    Timestamps.BEGINNING)))
-                    .toList();
+            List<ClusterStatus.StreamStatus> streams =
+                    catalog.getSnapshot().get(TableEntry.KIND, table).streams().stream()
+                            .map(stream -> statuses.getOrDefault(
+                                    List.of(stream.region(), stream.name()),
+                                    new ClusterStatus.StreamStatus(
+                                            table,
+                                            stream.name(),
+                                            stream.site(),
+                                            stream.region(),
+                                            "unknown",
+                                            stream.start(),
+                                            stream.start(),
+                                            List.of(),
+                                            List.of(),
+                                            0,
+                                            false,
+                                            0,
+                                            endpoint.environment().clock().wallNanos(),
+                                            Timestamps.BEGINNING,
+                                            Timestamps.BEGINNING,
+                                            Timestamps.BEGINNING)))
+                            .toList();
+            return new TableStatus(
+                    streams,
+                    descriptions.stream()
+                            .filter(StreamMethods.Description::isConfirmed)
+                            .flatMap(description -> description.streams().stream())
+                            .toList());
         });
     }
 

@@ -207,7 +207,8 @@ class SegmentAdmissionTest {
     }
 
     private List<ClusterStatus.StreamStatus> listStatuses() {
-        return cluster.await(cluster.getAdministration().listStreamStatuses(TABLE));
+        return cluster.await(cluster.getAdministration().fetchTableStatus(TABLE))
+                .streams();
     }
 
     private void send(List<String> streams, long from, long to, Batch rows) {

@@ -210,7 +210,8 @@ class StreamAdministrationTest {
         cluster.startSite();
         cluster.network.isolate("r01", "r02");
 
-        assertThat(cluster.await(cluster.getAdministration().listStreamStatuses(TABLE)))
+        assertThat(cluster.await(cluster.getAdministration().fetchTableStatus(TABLE))
+                        .streams())
                 .extracting(ClusterStatus.StreamStatus::state)
                 .containsExactly("unknown", "unknown", "unknown");
     }

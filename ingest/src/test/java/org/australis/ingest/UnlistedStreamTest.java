@@ -51,7 +51,8 @@ class UnlistedStreamTest {
 
         assertThat(cluster.findView("r01-n01").getStreams().getLast().getCommittedFrontier())
                 .isEqualTo(END);
-        assertThat(cluster.await(cluster.getAdministration().listStreamStatuses(TABLE)))
+        assertThat(cluster.await(cluster.getAdministration().fetchTableStatus(TABLE))
+                        .streams())
                 .extracting(ClusterStatus.StreamStatus::state)
                 .hasSize(6)
                 .containsOnly("active");

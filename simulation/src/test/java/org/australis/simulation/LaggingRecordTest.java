@@ -3,7 +3,13 @@ package org.australis.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.List;
+import java.util.Objects;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.client.admin.AdminClient;
+import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.streams.StreamMethods;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.Test;
@@ -12,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The default end of {@code export} and {@code read_dataframe} is the status's stable frontier, if the record is reachable. */
 class LaggingRecordTest {
+    private static final PartitionId PARTITION = new PartitionId(ScriptedCluster.READINGS, "r1");
+
     private final ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
 
     /** One of the two regions has the remote ingest member, whose committed frontier is stale too. */
@@ -44,6 +52,84 @@ class LaggingRecordTest {
         script.sendSecond(1, 5);
 
         assertThat(fetchStatus("r1").recordReachable()).isTrue();
+    }
+
+    /** The remote member has synced the last segment, and the split keeps it from learning of the commit. */
+    @Test
+    void frontierOnTheMajoritySideIsALowerBoundWhileTheSourcesRegionMayHaveDeliveredMore() {
+        RecordReader reader = script.createQuery("q", "regions = 'r1,r3'", "SELECT amount FROM readings");
+        script.commitSegment(1, 0, 10, new Reading(5, 5));
+        script.world.runFor(2 * SECOND);
+        var _ = script.sendSegment(1, 10, 20, new Reading(15, 15));
+        String primary = listMembers().getFirst();
+        script.world.runUntil(() -> getCommitted(primary).computeCompleteTime() == 20 * SECOND, SECOND);
+
+        script.world.getNetwork().isolate("r1");
+        script.waitUntilStable(reader, 20);
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            QueryStatus status = fetchStatus("r3");
+            assertThat(status.stableFrontier()).isEqualTo(10 * SECOND);
+            assertThat(status.recordReachable()).isFalse();
+        }
+    }
+
+    @Test
+    void checkpointOfARestartedMemberDoesNotDetermineTheEndOfTheRecord() {
+        RecordReader reader = script.createQuery("q", "regions = 'r2,r3'", "SELECT amount FROM readings");
+        script.commitSegment(1, 0, 10, new Reading(5, 5));
+        script.world.runFor(15 * SECOND);
+        script.commitSegment(1, 10, 20, new Reading(15, 15));
+        script.waitUntilStable(reader, 20);
+
+        restartAllButOneMember();
+
+        QueryStatus status = fetchStatus("r2");
+        assertThat(status.stableFrontier()).isEqualTo(10 * SECOND);
+        assertThat(status.recordReachable()).isFalse();
+    }
+
+    @Test
+    void streamIsNotReportedAsPausedByAMemberWhoseCheckpointLacksItsResumption() {
+        script.commitSegment(1, 0, 10);
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings PAUSE");
+        script.world.runFor(5 * SECOND);
+        assertThat(fetchProgress().state()).isEqualTo("paused");
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings RESUME");
+        script.commitSegment(1, 10, 20, new Reading(15, 15));
+
+        restartAllButOneMember();
+
+        assertThat(fetchProgress().committedFrontier()).isEqualTo(10 * SECOND);
+        assertThat(fetchProgress().state()).isEqualTo("active");
+    }
+
+    private void restartAllButOneMember() {
+        String absentMember = listMembers().get(1);
+        script.listNodeNames().forEach(node -> script.world.getProcess(node).crash());
+        script.listNodeNames().stream()
+                .filter(node -> !node.equals(absentMember))
+                .forEach(node -> script.world.getProcess(node).restart());
+        script.world.runFor(10 * SECOND);
+    }
+
+    private List<String> listMembers() {
+        return script.cluster.listMembers(ScriptedCluster.READINGS, "r1");
+    }
+
+    private PartitionState getCommitted(String node) {
+        return Objects.requireNonNull(
+                        script.cluster.getNode(node).getIngestService().findMember(PARTITION))
+                .getStore()
+                .getCommitted();
+    }
+
+    private StreamMethods.ProgressGroup fetchProgress() {
+        PartitionEntry partition = script.cluster.getCatalog().get(PartitionEntry.KIND, PARTITION.toString());
+        return script.cluster
+                .await(script.cluster.getNode("r3-n1").getStoredData().fetchProgress(partition))
+                .groups()
+                .getFirst();
     }
 
     private QueryStatus fetchStatus(String region) {

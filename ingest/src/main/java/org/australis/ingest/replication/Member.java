@@ -4,6 +4,8 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.catalog.Catalog;
@@ -42,6 +44,9 @@ public final class Member {
     private final EpochSurvey epochSurvey;
     private final EntryRestorer entryRestorer;
     private final HistoryCopier historyCopier;
+    /** The pending results of {@link #confirmCommittedState}, by the log index that each awaits. */
+    private final NavigableMap<Long, CompletableFuture<Boolean>> confirmationsByIndex = new TreeMap<>();
+
     private @Nullable Primary primary;
     private @Nullable Backup backup;
     /** The term that this node leads, or will lead once its promise is durable. */
@@ -127,6 +132,38 @@ public final class Member {
     public boolean isCurrent() {
         boolean isEstablished = primary != null ? primary.isEstablished() : backup != null && backup.isEstablished();
         return isEstablished && hasPrimary() && replica.isTrusted() && replica.isEligible() && isHistoryComplete();
+    }
+
+    /**
+     * Returns whether the log has every entry that the partition has committed, unless a later epoch has evicted this member. The
+     * commit index may be older: it is that of a checkpoint after a restart, and a backup learns of each commit late.
+     */
+    public boolean hasAllCommittedEntries() {
+        return isMember()
+                && getCopyState() == CopyState.CURRENT
+                && replica.store.getLogged().getLastPosition().term().epoch()
+                        == getEntry().epoch();
+    }
+
+    /**
+     * Completes with true once the committed state provably includes all that the partition had committed before this call. Completes with
+     * false if that needs a commit which does not follow promptly.
+     */
+    public CompletableFuture<Boolean> confirmCommittedState() {
+        long index = replica.store.getLogged().getLastIndex();
+        boolean isCommitted = index <= replica.store.getCommitted().getLastIndex();
+        boolean mayCommit = primary == null ? hasPrimary() : primary.isReplicating();
+        if (!hasAllCommittedEntries() || isCommitted || !mayCommit) {
+            return CompletableFuture.completedFuture(hasAllCommittedEntries() && isCommitted);
+        }
+        return confirmationsByIndex.computeIfAbsent(index, _ -> {
+            CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+            replica.endpoint.scheduler().schedule(replica.timeouts.getPrimarySilenceNanos(), () -> {
+                confirmationsByIndex.remove(index, confirmation);
+                confirmation.complete(false);
+            });
+            return confirmation;
+        });
     }
 
     public MemberClocks getClocks() {
@@ -463,6 +500,9 @@ public final class Member {
             if (index > replica.store.getCommitted().getLastIndex()) {
                 replica.store.commit(index);
                 listener.onCommit();
+                while (!confirmationsByIndex.isEmpty() && confirmationsByIndex.firstKey() <= index) {
+                    confirmationsByIndex.pollFirstEntry().getValue().complete(true);
+                }
             }
         }
     }

@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
@@ -46,6 +47,27 @@ public final class StreamCoordinator {
     }
 
     public CompletableFuture<StreamMethods.Description> describe(StreamMethods.DescribeRequest request) {
+        return request.includeStreams()
+                ? member.confirmCommittedState().thenApply(isConfirmed -> createDescription(request, isConfirmed))
+                : CompletableFuture.completedFuture(createDescription(request, false));
+    }
+
+    public CompletableFuture<StreamMethods.Progress> getProgress(PartitionId id) {
+        return CompletableFuture.completedFuture(StreamMethods.Progress.fromDescription(
+                createDescription(new StreamMethods.DescribeRequest(id, true), false), this::mayBeResumed));
+    }
+
+    /** Returns whether the partition may have committed a RESUME of the stream that the committed state of this member lacks. */
+    private boolean mayBeResumed(String name) {
+        int index = store.getCommitted().findStreamIndex(name);
+        StreamProgress logged = store.getLogged().getStream(index);
+        return !member.hasAllCommittedEntries()
+                || logged.isRestored()
+                || logged.getStateChangeCount()
+                        != store.getCommitted().getStream(index).getStateChangeCount();
+    }
+
+    private StreamMethods.Description createDescription(StreamMethods.DescribeRequest request, boolean isConfirmed) {
         PartitionState committed = store.getCommitted();
         // The status of a standby may be old. A source can resume from it, but a statement must not use its times.
         requireCopy(request.includeStreams() ? member.acceptsOffers() : member.isMember());
@@ -80,8 +102,8 @@ public final class StreamCoordinator {
                     stream.getRowsEnd(),
                     Math.max(minRestoreTime, stream.getRestoreTime())));
         }
-        return CompletableFuture.completedFuture(
-                new StreamMethods.Description(SiteTimes.computeLatest(store.getLogged(), clockTime), statuses));
+        return new StreamMethods.Description(
+                SiteTimes.computeLatest(store.getLogged(), clockTime), statuses, isConfirmed);
     }
 
     public CompletableFuture<Long> getRetainedFrom(StreamMethods.RetentionRequest request, long catalogVersion) {

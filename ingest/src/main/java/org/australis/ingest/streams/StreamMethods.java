@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
@@ -67,12 +69,18 @@ public final class StreamMethods {
             @Nullable Span firstHole,
             long rowsEnd) {}
 
-    /** What is committed of a partition. Most streams advance together, so it is far smaller than a {@link Description}. */
+    /**
+     * A lower bound of what a partition has committed. A stream is paused only if it provably has no committed rows beyond its frontier.
+     * Most streams advance together, so it is far smaller than a {@link Description}.
+     */
     public record Progress(List<ProgressGroup> groups) {
-        public static Progress fromDescription(Description description) {
+        static Progress fromDescription(Description description, Predicate<String> mayBeResumed) {
+            Function<ClusterStatus.StreamStatus, String> stateResolver = stream ->
+                    stream.state().equals("paused") && mayBeResumed.test(stream.name()) ? "active" : stream.state();
             return new Progress(description.streams().stream()
                     .collect(Collectors.groupingBy(
-                            stream -> List.of(stream.state(), stream.committedFrontier(), stream.laterSpans()),
+                            stream -> List.of(
+                                    stateResolver.apply(stream), stream.committedFrontier(), stream.laterSpans()),
                             LinkedHashMap::new,
                             Collectors.toList()))
                     .values()
@@ -81,7 +89,7 @@ public final class StreamMethods {
                             streams.stream()
                                     .map(ClusterStatus.StreamStatus::name)
                                     .toList(),
-                            streams.getFirst().state(),
+                            stateResolver.apply(streams.getFirst()),
                             streams.getFirst().committedFrontier(),
                             streams.getFirst().listHoles().stream().findFirst().orElse(null),
                             streams.stream()
@@ -102,14 +110,18 @@ public final class StreamMethods {
         }
     }
 
-    /** The request of {@link #DESCRIBE}. */
+    /** The request of {@link #DESCRIBE}. With {@code includeStreams}, the member first waits for the commit of its log, for up to a second. */
     public record DescribeRequest(PartitionId id, boolean includeStreams) {}
 
     /** The request of {@link #GET_RETAINED_FROM}. It fails with UNAVAILABLE at a node that has not applied {@code minCatalogVersion}. */
     public record RetentionRequest(PartitionId id, long minCatalogVersion) {}
 
-    /** One member's view of a partition. */
-    public record Description(SiteTimes latest, List<ClusterStatus.StreamStatus> streams) {}
+    /**
+     * One member's view of a partition.
+     *
+     * @param isConfirmed whether {@code streams} includes all that was committed before the request. Otherwise it is a lower bound.
+     */
+    public record Description(SiteTimes latest, List<ClusterStatus.StreamStatus> streams, boolean isConfirmed) {}
 
     /**
      * What paused streams follow.

@@ -1,23 +1,21 @@
 package org.australis.node.admin;
 
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.FailureEntry;
-import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.StopReason;
-import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
-import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.feed.FeedState;
 
 /**
  * The end of the contiguous stable record of a query. It passes a permanent gap, which is an error for a reader.
@@ -29,13 +27,14 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
     /**
      * {@code versions} is oldest first, and {@code fragments} may include those of other queries.
      *
+     * @param confirmedFrontiers the committed frontiers that are no mere lower bounds, by table, region and stream
      * @param reachableNodes the nodes that have answered, or none if {@code snapshot} may lack replicas or ingest members
      */
     static RecordFrontier computeFrontier(
             CatalogSnapshot snapshot,
             List<QueryEntry> versions,
             List<FragmentStatus> fragments,
-            List<StreamStatus> streams,
+            Map<List<String>, Long> confirmedFrontiers,
             Set<String> reachableNodes) {
         for (QueryEntry version : versions) {
             // A replaced version of a running query is marked as dropped once its record is complete.
@@ -52,8 +51,12 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
             if (time < version.span().to() && !precedesLaterOutput) {
                 return new RecordFrontier(
                         time,
-                        includesDeliveredOutput(snapshot, version, outputs, streams, time)
-                                && !mayTrailSilentReplica(snapshot, version, outputs, reachableNodes),
+                        includesDeliveredOutput(snapshot, version, outputs, confirmedFrontiers, time)
+                                && (reachableNodes.containsAll(version.listOutputNodes())
+                                        || outputs.stream().anyMatch(FragmentStatus::finished)
+                                        || (!reachableNodes.isEmpty()
+                                                && includesSilentOutput(
+                                                        snapshot, version, outputs, confirmedFrontiers, time))),
                         describeFailure(snapshot, version));
             }
         }
@@ -100,7 +103,7 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
             CatalogSnapshot snapshot,
             QueryEntry version,
             List<FragmentStatus> outputs,
-            List<StreamStatus> streams,
+            Map<List<String>, Long> confirmedFrontiers,
             long time) {
         if (outputs.stream().anyMatch(FragmentStatus::frontierFinal)) {
             return true;
@@ -113,39 +116,40 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
             return time > version.computeRecordStart()
                     || outputs.size() >= version.listOutputNodes().size();
         }
-        return hasReachedInput(snapshot, version, streams, time);
+        return hasReachedInput(snapshot, version, confirmedFrontiers, time);
     }
 
-    /**
-     * Returns whether a replica on the other side of a split may read input that {@code outputs} cannot. Every member of an ingest
-     * partition has all of its committed input.
-     */
-    private static boolean mayTrailSilentReplica(
-            CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> outputs, Set<String> reachableNodes) {
-        if (outputs.stream().anyMatch(FragmentStatus::finished)
-                || reachableNodes.containsAll(version.listOutputNodes())) {
-            return false;
-        }
-        Set<String> tables =
-                version.plan().scans().stream().map(QueryPlan.Scan::table).collect(Collectors.toSet());
-        return reachableNodes.isEmpty()
-                || snapshot.list(PartitionEntry.KIND).stream()
-                        .filter(partition -> tables.contains(partition.id().table()))
-                        .anyMatch(partition -> Collections.disjoint(partition.members(), reachableNodes));
+    /** Returns whether a replica that has not answered, and may run beyond a split, cannot have passed {@code outputs}. */
+    private static boolean includesSilentOutput(
+            CatalogSnapshot snapshot,
+            QueryEntry version,
+            List<FragmentStatus> outputs,
+            Map<List<String>, Long> confirmedFrontiers,
+            long time) {
+        DrainEntry drain = DrainEntry.find(snapshot, version);
+        // Under live input no replica is ever at the committed frontier.
+        boolean followsLiveInput = outputs.stream().anyMatch(output -> output.state() == FeedState.STABLE)
+                && streamKeys(QueryStreams.find(snapshot, version), version).allMatch(confirmedFrontiers::containsKey);
+        return followsLiveInput
+                || time >= QueryFailures.read(snapshot, version).findRecordEnd()
+                || (drain != null && drain.isEndFinal() && time >= drain.end())
+                || hasReachedInput(snapshot, version, confirmedFrontiers, time);
     }
 
     /** Stable output never passes the committed frontier of a stream that it reads. */
     private static boolean hasReachedInput(
-            CatalogSnapshot snapshot, QueryEntry version, List<StreamStatus> streams, long time) {
-        Set<List<String>> reachedStreams = streams.stream()
-                .filter(stream -> !stream.state().equals("unknown") && stream.committedFrontier() <= time)
-                .map(stream -> List.of(stream.table(), stream.name()))
-                .collect(Collectors.toSet());
+            CatalogSnapshot snapshot, QueryEntry version, Map<List<String>, Long> confirmedFrontiers, long time) {
         QueryStreams readStreams = QueryStreams.find(snapshot, version);
         return readStreams.awaitsFirstStream()
-                || IntStream.range(0, version.scans().size())
-                        .anyMatch(scan -> readStreams.scans().get(scan).streams().stream()
-                                .anyMatch(stream -> reachedStreams.contains(
-                                        List.of(version.plan().scans().get(scan).table(), stream.name()))));
+                || streamKeys(readStreams, version)
+                        .anyMatch(key -> confirmedFrontiers.getOrDefault(key, Timestamps.END) <= time);
+    }
+
+    private static Stream<List<String>> streamKeys(QueryStreams readStreams, QueryEntry version) {
+        return IntStream.range(0, version.scans().size())
+                .boxed()
+                .flatMap(scan -> readStreams.scans().get(scan).streams().stream()
+                        .map(stream ->
+                                List.of(version.plan().scans().get(scan).table(), stream.region(), stream.name())));
     }
 }

@@ -190,13 +190,22 @@ public final class StatusService {
                                     report.catalogProblem());
                         }))
                 .toList());
-        CompletableFuture<List<List<StreamStatus>>> streamsByTable = Futures.collectAll(tables.stream()
+        CompletableFuture<List<StreamAdministration.TableStatus>> streamsByTable = Futures.collectAll(tables.stream()
                 .filter(table -> !snapshot.get(TableEntry.KIND, table).streams().isEmpty())
-                .map(streams::listStreamStatuses)
+                .map(streams::fetchTableStatus)
                 .toList());
         return nodes.thenCombine(streamsByTable, (nodeStatuses, tableStatuses) -> {
-            List<StreamStatus> streamStatuses =
-                    tableStatuses.stream().flatMap(List::stream).toList();
+            List<StreamStatus> streamStatuses = tableStatuses.stream()
+                    .flatMap(table -> table.streams().stream())
+                    .toList();
+            // Without the catalog, an evicted member may have answered.
+            Map<List<String>, Long> confirmedFrontiers = tableStatuses.stream()
+                    .filter(_ -> catalog.isAvailable())
+                    .flatMap(table -> table.confirmedStreams().stream())
+                    .collect(Collectors.toMap(
+                            stream -> List.of(stream.table(), stream.region(), stream.name()),
+                            StreamStatus::committedFrontier,
+                            Math::max));
             BlockerDiagnosis diagnosis =
                     new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses, fragments, unrepairedHolders);
             Set<String> reachableNodes = nodeStatuses.stream()
@@ -219,7 +228,7 @@ public final class StatusService {
                                             snapshot,
                                             query.listProducers(snapshot),
                                             fragments,
-                                            streamStatuses,
+                                            confirmedFrontiers,
                                             reachableNodes),
                                     scanErrors,
                                     diagnosis,
