@@ -88,7 +88,7 @@ final class HostedPartition implements Member.Listener {
         sequencer = new Sequencer(member);
         ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
         gateway = new SourceGateway(endpoint.environment(), catalog, member, sequencer, clockGuard);
-        coordinator = new StreamCoordinator(member, gateway::isSourceConnected, clockGuard::getRefusedTime);
+        coordinator = new StreamCoordinator(member, gateway, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
         retentionHorizon = new RetentionHorizon(endpoint.environment().clock(), retentionNanos);

@@ -328,14 +328,15 @@ public final class IngestService implements LocalPartitions {
 
     private <R> CompletableFuture<R> coordinate(
             PartitionId id, Function<StreamCoordinator, CompletableFuture<R>> call) {
-        try {
-            return call.apply(getPartition(id).getCoordinator());
-        } catch (UncheckedIOException exception) {
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE,
-                    "node " + endpoint.name() + " cannot write: " + exception.getMessage(),
-                    exception);
-        }
+        return CompletableFuture.completedFuture(getPartition(id).getCoordinator())
+                .thenCompose(call)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        error.getCause() instanceof UncheckedIOException exception
+                                ? new AustralisException(
+                                        AustralisException.Code.UNAVAILABLE,
+                                        "node " + endpoint.name() + " cannot write: " + exception.getMessage(),
+                                        exception)
+                                : error));
     }
 
     private HostedPartition getPartition(PartitionId id) {

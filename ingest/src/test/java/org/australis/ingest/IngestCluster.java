@@ -47,7 +47,11 @@ final class IngestCluster {
     static final int STREAMS_PER_SITE = 3;
     private static final long CHUNK_BYTES = 16 << 10;
 
-    private record Node(IngestService service, StreamAdministration administration, InMemoryCatalog.NodeView catalog) {}
+    private record Node(
+            Endpoint endpoint,
+            IngestService service,
+            StreamAdministration administration,
+            InMemoryCatalog.NodeView catalog) {}
 
     final SimulatedWorld world;
     final SimulatedNetwork network;
@@ -142,6 +146,10 @@ final class IngestCluster {
         return nodes.get(listNodeNames().getLast()).administration();
     }
 
+    Endpoint getEndpoint(String node) {
+        return nodes.get(node).endpoint();
+    }
+
     List<String> listNodeNames() {
         return List.copyOf(nodes.keySet());
     }
@@ -204,7 +212,8 @@ final class IngestCluster {
                 .createView(endpoint.scheduler(), 100 * MILLISECOND);
         RegionTopology topology = new RegionTopology(endpoint.config(), view);
         IngestService service = new IngestService(endpoint, view, topology, CHUNK_BYTES);
-        nodes.put(endpoint.name(), new Node(service, new StreamAdministration(endpoint, view, topology), view));
+        nodes.put(
+                endpoint.name(), new Node(endpoint, service, new StreamAdministration(endpoint, view, topology), view));
         view.setReachable(reachesCatalog(endpoint.name()));
         endpoint.rpc()
                 .register(

@@ -1,6 +1,7 @@
 package org.australis.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -8,7 +9,9 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.australis.client.source.SourceSender;
 import org.australis.ingest.log.LogEntry;
+import org.australis.testkit.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,5 +57,24 @@ class OutdatedRefusalTest {
 
         assertThat(cluster.getCommittedFrontier(primary)).isEqualTo(20);
         assertThat(outcome).isCompleted();
+    }
+
+    /** A node cancels the segment of an HTTP request when it answers 503. */
+    @Test
+    void cancelledSegmentOfANodeIsNotCommittedAfterItsRepetitionWasRefused() {
+        String node = "r03-n01";
+        SourceSender forwarder = new SourceSender(cluster.getEndpoint(node), IngestCluster.TABLE);
+        cluster.await(forwarder.send(names, BEGINNING, 10, TestSite.buildRows(5, 0, 0, 1)));
+        SimulatedNetwork.Split split = cluster.network.isolate(node);
+        forwarder.send(names, 10, 20, TestSite.buildRows(15, 0, 0, 1)).cancel(false);
+
+        assertThatThrownBy(() -> cluster.await(site.sender.send(names, 10, 20, TestSite.buildRows(15, 0, 0, 1))))
+                .hasMessageContaining("paused");
+        cluster.await(cluster.getAdministration().changeStreamStates(IngestCluster.TABLE, names, StreamState.ACTIVE));
+        cluster.network.heal(split);
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(cluster.getCommittedFrontier(primary)).isEqualTo(10);
+        cluster.await(forwarder.send(names, 10, 20, TestSite.buildRows(16, 0, 0, 1)));
     }
 }

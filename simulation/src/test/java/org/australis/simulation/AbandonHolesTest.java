@@ -6,10 +6,14 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +45,27 @@ class AbandonHolesTest {
         assertThat(abandonHoles(target)).isEqualTo(subject + " has no hole");
         assertThatThrownBy(() -> script.commitSegment(1, 1, 2, new Reading(1, 0)))
                 .hasMessageContaining("abandoned");
+    }
+
+    @Test
+    void backlogThatASourceIsStillSendingIsNotAbandoned() {
+        script.createStream(READINGS, 1);
+        RecordReader reader = script.createQuery("q", "start = 'earliest'", "SELECT amount FROM readings");
+        script.sendSecond(1, 0);
+        script.world.runFor(SECOND);
+        SimulatedNetwork.Split split = script.world.getNetwork().isolate(Topology.getSourceName(1));
+        int backlogEnd = 50_000;
+        IntStream.range(1, backlogEnd).forEach(second -> script.sendSecond(1, second));
+        script.world.runFor(5 * SECOND);
+        script.world.getNetwork().heal(split);
+        script.world.runUntil(() -> getStreamStatus().sourceConnected(), 10 * SECOND);
+        script.sendSecond(1, backlogEnd);
+        script.world.runUntil(() -> !getStreamStatus().listHoles().isEmpty(), 10 * SECOND);
+
+        assertThatThrownBy(() -> abandonHoles("STREAM '1' INTO readings")).hasMessageContaining("still sending");
+
+        script.waitUntilStable(reader, backlogEnd + 1);
+        assertThat(reader.getStableRows()).hasSize(backlogEnd + 1);
     }
 
     private String abandonHoles(String target) {

@@ -143,6 +143,10 @@ final class MemberConnection {
         }
     }
 
+    void sendReport(SourceMessage.PendingReport report) {
+        liveSession.send(report::write);
+    }
+
     void close() {
         liveSession.close();
         if (backlogSession != null) {

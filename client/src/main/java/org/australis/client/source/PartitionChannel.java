@@ -10,13 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
+import org.australis.core.time.SpanSet;
 import org.australis.protocol.source.Hole;
 import org.australis.protocol.source.MemberMessage;
+import org.australis.protocol.source.PendingSpan;
+import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +44,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final CommitTracker commitTracker = new CommitTracker(this::enqueue, this::finishSegment);
     private final HoleMonitor holeMonitor;
     private final SegmentJoiner joiner;
-    private final SequencedSet<Long> unfinishedIds = new LinkedHashSet<>();
+    private final SequencedMap<Long, PendingSegment> unfinishedSegments = new LinkedHashMap<>();
     /** The unfinished segments that are still live, whether or not they have been sent. */
     private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
     /** The segments that the primary has yet to get. */
@@ -95,7 +99,7 @@ final class PartitionChannel implements MemberConnection.Listener {
 
     void addSegment(PendingSegment segment) {
         segment.streams.stream().filter(streamSet::add).forEach(streams::add);
-        unfinishedIds.add(segment.id);
+        unfinishedSegments.put(segment.id, segment);
         liveSegments.put(segment.id, segment);
         enqueue(segment);
         sendSegments();
@@ -108,7 +112,7 @@ final class PartitionChannel implements MemberConnection.Listener {
         sentSegments.remove(segment.id);
         deferredSegments.remove(segment);
         pausedSegments.remove(segment);
-        unfinishedIds.remove(segment.id);
+        unfinishedSegments.remove(segment.id);
         commitTracker.removeSegment(segment);
     }
 
@@ -151,6 +155,8 @@ final class PartitionChannel implements MemberConnection.Listener {
             case MemberMessage.Commit commit -> commitTracker.handleAnnouncement(commit.committed());
             case MemberMessage.Receipt receipt -> handleReceipt(member, receipt);
             case MemberMessage.Credit _ -> {}
+            case MemberMessage.PendingRequest request ->
+                member.sendReport(new SourceMessage.PendingReport(request.id(), listPendingSpans()));
         }
         if (!unsentSegments.isEmpty()) {
             sendSegments();
@@ -169,6 +175,19 @@ final class PartitionChannel implements MemberConnection.Listener {
         }
         selectPrimary();
         sendSegments();
+    }
+
+    /** The segments with a receipt count too, since a new primary may lack them. */
+    private List<PendingSpan> listPendingSpans() {
+        Map<List<String>, SpanSet> spansByStreams = new LinkedHashMap<>();
+        for (PendingSegment segment : unfinishedSegments.values()) {
+            SegmentExtent extent = segment.getExtent();
+            spansByStreams.computeIfAbsent(extent.streams(), _ -> new SpanSet()).add(extent.from(), extent.to());
+        }
+        return spansByStreams.entrySet().stream()
+                .flatMap(entry -> entry.getValue().toList().stream()
+                        .map(span -> new PendingSpan(entry.getKey(), span.from(), span.to())))
+                .toList();
     }
 
     private void handleStatus(MemberMessage.Status status) {
@@ -254,7 +273,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     }
 
     private void finishSegment(PendingSegment segment, MemberMessage.Receipt receipt) {
-        if (!unfinishedIds.isEmpty() && unfinishedIds.getFirst() == segment.id) {
+        if (!unfinishedSegments.isEmpty() && unfinishedSegments.firstEntry().getKey() == segment.id) {
             holeMonitor.recordReceipt(segment.streams, receipt.details().hole(), endpoint.monotonicNanos());
         }
         if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.TRIMMED) {

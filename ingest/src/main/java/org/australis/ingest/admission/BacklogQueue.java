@@ -3,6 +3,7 @@ package org.australis.ingest.admission;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.australis.core.AustralisException;
@@ -47,6 +48,10 @@ final class BacklogQueue {
         this.environment = environment;
         this.member = member;
         this.admitter = admitter;
+    }
+
+    List<Session> listSessions() {
+        return List.copyOf(sessions);
     }
 
     void addSession(Session session) {

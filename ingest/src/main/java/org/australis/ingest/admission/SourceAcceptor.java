@@ -1,10 +1,12 @@
 package org.australis.ingest.admission;
 
+import java.util.List;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.security.SiteAuthorizer;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.source.MemberMessage;
+import org.australis.protocol.source.PendingSpan;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
@@ -73,6 +75,11 @@ public final class SourceAcceptor implements SessionHandler {
                                 authorizer.removeForbiddenStreams(id.table(), heartbeat.addedStreams()),
                                 heartbeat.waiting(),
                                 heartbeat.wallNanos()));
+            case SourceMessage.PendingReport report ->
+                gateway.handleReport(
+                        session,
+                        new SourceMessage.PendingReport(
+                                report.requestId(), removeForbiddenSpans(id.table(), report.spans())));
             case SourceMessage.Hello hello -> {
                 if (hello.watching()) {
                     gateway.addWatcher(session);
@@ -88,5 +95,11 @@ public final class SourceAcceptor implements SessionHandler {
         if (gateway != null) {
             gateway.removeSession(session);
         }
+    }
+
+    private List<PendingSpan> removeForbiddenSpans(String table, List<PendingSpan> spans) {
+        return spans.stream()
+                .filter(span -> authorizer.findRefusal(table, span.streams()) == null)
+                .toList();
     }
 }

@@ -5,8 +5,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
@@ -21,6 +24,7 @@ import org.australis.protocol.security.Role;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.MemberMessage;
+import org.australis.protocol.source.PendingSpan;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
 import org.australis.transport.session.Session;
@@ -40,6 +44,7 @@ public final class SourceGateway {
     private final Sequencer sequencer;
     private final ClockGuard clockGuard;
     private final BacklogQueue backlogQueue;
+    private final PendingSpanPoller pendingSpanPoller;
     private final int creditBytes;
     private final Map<Session, Watcher> watchers = new LinkedHashMap<>();
     /** The largest index in any receipt, per source. It is shared by a source's two sessions. */
@@ -62,6 +67,7 @@ public final class SourceGateway {
         this.clockGuard = clockGuard;
         creditBytes = environment.capacities().creditBytes();
         backlogQueue = new BacklogQueue(environment, member, this::answerSegment);
+        pendingSpanPoller = new PendingSpanPoller(environment.scheduler());
     }
 
     /** Tells the sources if this member has lost or regained contact with the primary. */
@@ -109,6 +115,25 @@ public final class SourceGateway {
                         && watcher.getKey().getPrincipal().role() != Role.NODE);
     }
 
+    /** See {@link PendingSpanPoller#fetchSpans}. */
+    public CompletableFuture<List<PendingSpan>> fetchPendingSpans() {
+        return pendingSpanPoller.fetchSpans(watchers.keySet());
+    }
+
+    /**
+     * Drops the segments that nodes have forwarded and that are still in transit or queued. A node sends those again whose HTTP
+     * requests still wait.
+     */
+    public void closeForwardingSessions() {
+        for (Session session : Stream.concat(watchers.keySet().stream(), backlogQueue.listSessions().stream())
+                .toList()) {
+            if (session.getPrincipal().role() == Role.NODE) {
+                session.close();
+                removeSession(session);
+            }
+        }
+    }
+
     public void close() {
         watchers.keySet().forEach(Session::close);
         backlogQueue.close();
@@ -152,6 +177,10 @@ public final class SourceGateway {
             return index >= 0 || watcher.unresolvedStreams.size() > StreamSets.MAX_STREAM_COUNT;
         });
         member.recordSourceActivity(watcher.streams);
+    }
+
+    void handleReport(Session session, SourceMessage.PendingReport report) {
+        pendingSpanPoller.handleReport(session, report);
     }
 
     void handleSegment(Session session, SourceMessage.Segment message) {

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
@@ -19,6 +18,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
+import org.australis.ingest.admission.SourceGateway;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.replication.CopyState;
 import org.australis.ingest.replication.Member;
@@ -29,6 +29,7 @@ import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.source.PendingSpan;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +37,12 @@ import org.jspecify.annotations.Nullable;
 public final class StreamCoordinator {
     private final Member member;
     private final PartitionStore store;
-    private final IntPredicate isSourceConnected;
+    private final SourceGateway gateway;
     private final IntToLongFunction getRefusedTime;
 
-    public StreamCoordinator(Member member, IntPredicate isSourceConnected, IntToLongFunction getRefusedTime) {
+    public StreamCoordinator(Member member, SourceGateway gateway, IntToLongFunction getRefusedTime) {
         this.getRefusedTime = getRefusedTime;
-        this.isSourceConnected = isSourceConnected;
+        this.gateway = gateway;
         this.member = member;
         this.store = member.getStore();
     }
@@ -95,7 +96,7 @@ public final class StreamCoordinator {
                     stream.getAbandonedSpans().toList(),
                     stream.getCoverage().intersect(stream.getCoverage().getFrontier(), Timestamps.END),
                     store.getView().getHoleIdleNanos(index),
-                    isSourceConnected.test(index),
+                    gateway.isSourceConnected(index),
                     syncNanos,
                     clockTime,
                     getRefusedTime.applyAsLong(index),
@@ -261,7 +262,34 @@ public final class StreamCoordinator {
     /** Returns the parts of {@code holes} that are abandoned afterwards. It also ends the restore time of their streams. */
     public CompletableFuture<StreamMethods.Holes> abandonHoles(StreamMethods.Holes holes) {
         member.recordDemand();
-        Primary primary = getPrimary();
+        var _ = getPrimary();
+        return gateway.fetchPendingSpans().thenCompose(pendingSpans -> {
+            pendingSpans.forEach(span -> requireNoOverlap(holes, span));
+            return abandonUnsentSpans(getPrimary(), holes);
+        });
+    }
+
+    /** A backlog in transfer looks like a hole, since live segments overtake it. */
+    private void requireNoOverlap(StreamMethods.Holes holes, PendingSpan pending) {
+        PartitionState logged = store.getLogged();
+        for (String name : pending.streams()) {
+            for (Span hole : holes.spansByStream().getOrDefault(name, List.of())) {
+                long from = Math.max(hole.from(), pending.from());
+                long to = Math.min(hole.to(), pending.to());
+                if (from < to
+                        && !logged.getStream(logged.findStreamIndex(name))
+                                .getCoverage()
+                                .contains(from, to)) {
+                    throw new AustralisException(
+                            AustralisException.Code.CONFLICT,
+                            "a source is still sending " + new Span(from, to) + " of stream '" + name
+                                    + "'; repeat the statement when it has finished, or stop that source first");
+                }
+            }
+        }
+    }
+
+    private CompletableFuture<StreamMethods.Holes> abandonUnsentSpans(Primary primary, StreamMethods.Holes holes) {
         PartitionState logged = store.getLogged();
         BitSet streams = new BitSet();
         holes.spansByStream().keySet().stream()
@@ -320,6 +348,10 @@ public final class StreamCoordinator {
         streams.andNot(logged.findStreams(StreamState.CLOSED));
         if (paused) {
             abandonSpans(primary, streams, index -> findHoles(logged.getStream(index)));
+        }
+        if (!paused && streams.intersects(logged.findStreams(StreamState.PAUSED))) {
+            // A request that has timed out must not commit after its repetition was refused for the pause.
+            gateway.closeForwardingSessions();
         }
         if (!streams.isEmpty()) {
             primary.append(new LogEntry.PauseChange(streams, paused));

@@ -15,7 +15,8 @@ public sealed interface MemberMessage {
         STATUS,
         RECEIPT,
         COMMIT,
-        CREDIT
+        CREDIT,
+        PENDING_REQUEST
     }
 
     /**
@@ -47,6 +48,7 @@ public sealed interface MemberMessage {
                         Details.read(reader));
             case COMMIT -> new Commit(LogOutline.read(reader));
             case CREDIT -> new Credit(reader.readVarLong());
+            case PENDING_REQUEST -> new PendingRequest(reader.readVarLong());
         };
     }
 
@@ -146,6 +148,15 @@ public sealed interface MemberMessage {
         public void write(WireWriter writer) {
             writer.writeEnum(Type.COMMIT);
             committed.write(writer);
+        }
+    }
+
+    /** Asks for a {@link SourceMessage.PendingReport}. */
+    record PendingRequest(long id) implements MemberMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.PENDING_REQUEST);
+            writer.writeVarLong(id);
         }
     }
 }

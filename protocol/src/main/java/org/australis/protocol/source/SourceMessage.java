@@ -17,7 +17,8 @@ public sealed interface SourceMessage {
         HELLO,
         SEGMENT,
         HEARTBEAT,
-        LIVE_COPY
+        LIVE_COPY,
+        PENDING_REPORT
     }
 
     void write(WireWriter writer);
@@ -27,6 +28,7 @@ public sealed interface SourceMessage {
             case HELLO -> new Hello(reader.readString(), reader.readString(), reader.readBoolean());
             case SEGMENT -> Segment.readFields(reader);
             case LIVE_COPY -> new LiveCopy(Segment.readFields(reader));
+            case PENDING_REPORT -> new PendingReport(reader.readVarLong(), reader.readList(PendingSpan::read));
             case HEARTBEAT ->
                 new Heartbeat(reader.readList(WireReader::readString), reader.readBoolean(), reader.readLong());
         };
@@ -131,6 +133,16 @@ public sealed interface SourceMessage {
             writer.writeList(addedStreams, WireWriter::writeString);
             writer.writeBoolean(waiting);
             writer.writeLong(wallNanos);
+        }
+    }
+
+    /** The answer to a {@link MemberMessage.PendingRequest}. */
+    record PendingReport(long requestId, List<PendingSpan> spans) implements SourceMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.PENDING_REPORT);
+            writer.writeVarLong(requestId);
+            writer.writeList(spans, (target, span) -> span.write(target));
         }
     }
 }
