@@ -70,7 +70,10 @@ final class TrimLimit {
             nextRequestNanos = now + changeIntervalNanos;
             Futures.addCallbacks(
                     caller.fetchSlowestFrontier(
-                            snapshot, table, endpoint.timeouts().sessionTimeoutNanos()),
+                            snapshot,
+                            table,
+                            snapshot.get(TableEntry.KIND, table).streams(),
+                            endpoint.timeouts().sessionTimeoutNanos()),
                     frontier -> raiseLimit(
                             snapshot,
                             log.findTrimmableEnd(

@@ -83,17 +83,18 @@ public final class PartitionCaller {
     }
 
     /**
-     * Returns a lower bound of the committed frontiers of the streams of {@code table} in {@code snapshot}, or {@code Timestamps.END} if
-     * all are closed. Fails if no member of some partition answers.
+     * Returns a lower bound of the committed frontiers of {@code streams}, or {@code Timestamps.END} if all are closed. Fails if no
+     * member of one of their partitions answers.
      */
-    public CompletableFuture<Long> fetchSlowestFrontier(CatalogSnapshot snapshot, String table, long timeoutNanos) {
-        List<TableEntry.Stream> streams = snapshot.get(TableEntry.KIND, table).streams();
+    public CompletableFuture<Long> fetchSlowestFrontier(
+            CatalogSnapshot snapshot, String table, List<TableEntry.Stream> streams, long timeoutNanos) {
+        Map<String, List<TableEntry.Stream>> streamsByRegion =
+                streams.stream().collect(Collectors.groupingBy(TableEntry.Stream::region));
         return Futures.collectAll(listPartitions(snapshot, table).stream()
+                        .filter(entry -> streamsByRegion.containsKey(entry.id().region()))
                         .map(entry -> call(entry, StreamMethods.GET_PROGRESS, entry.id(), timeoutNanos)
-                                .thenApply(progress -> progress.findSlowestFrontier(streams.stream()
-                                        .filter(stream -> stream.region()
-                                                .equals(entry.id().region()))
-                                        .toList())))
+                                .thenApply(progress -> progress.findSlowestFrontier(
+                                        streamsByRegion.getOrDefault(entry.id().region(), List.of()))))
                         .toList())
                 .thenApply(frontiers -> frontiers.stream().reduce(Timestamps.END, Math::min));
     }
