@@ -36,3 +36,11 @@ marker with its meaning inverted, and it would not help: the restored catalog ac
 
 The region's state is equal in all three. History 3 has no restore, and is the fault model's "a cut-off node cannot learn of a revocation". Stopping until healing is possible here, but
 gives up the first promise in every split with a reboot, and still accepts the token in history 3 without the reboot.
+
+## Check of the counterexamples
+
+By a second model, which had not written them.
+
+- The first and the third hold: the states are equal, and history 3 of the third has no restore.
+- The second holds only for the operator's *only* token. Other admin tokens could wait for the release, as they do after a restore ([U28](U28-hold-accepts-revoked-admin.md)).
+  That was not extended to reboots: a site that has revoked `admin` would have to replace a file on every node after each power loss. So this part is a choice.

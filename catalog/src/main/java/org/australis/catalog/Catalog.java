@@ -8,7 +8,7 @@ public interface Catalog {
     /** Returns the local copy. It holds only committed values, and may be stale. */
     CatalogSnapshot getSnapshot();
 
-    /** Returns why a restore makes this node refuse input and tokens without the admin role, or empty. */
+    /** Returns why a restore makes this node refuse input and every token but {@code admin.token}, or empty. */
     String describeRestoreHold();
 
     /** Calls the listener after each change of the local copy. */

@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
@@ -95,7 +96,7 @@ public final class StreamAdministration {
                                 null,
                                 request -> caller.call(
                                         request.id(), StreamMethods.CHANGE_STATE, request, STATE_TIMEOUT_NANOS))
-                        .thenCompose(_ -> changeStreamStates(table, pausedNames, StreamState.PAUSED))
+                        .thenCompose(_ -> changeStates(Map.of(table, pausedNames), StreamState.PAUSED, _ -> false))
                         .handle((_, error) -> {
                             if (error != null) {
                                 throw new AustralisException(
@@ -110,13 +111,16 @@ public final class StreamAdministration {
     /** Pauses, resumes or closes streams, and returns those that are closed afterwards. Pausing and closing abandon the holes of a stream. */
     public CompletableFuture<List<String>> changeStreamStates(
             String table, List<String> streamNames, StreamState state) {
-        return changeStates(Map.of(table, streamNames), state, closedCount -> closedCount > 0);
+        Map<String, List<String>> namesByTable = Map.of(table, streamNames);
+        return requireNoLostRows(namesByTable, state)
+                .thenCompose(_ -> changeStates(namesByTable, state, closedCount -> closedCount > 0));
     }
 
     /** As {@link #changeStreamStates}, but a site can be resumed unless all of its streams are closed. */
     public CompletableFuture<List<String>> changeSiteState(Map<String, List<String>> namesByTable, StreamState state) {
         int streamCount = namesByTable.values().stream().mapToInt(List::size).sum();
-        return changeStates(namesByTable, state, closedCount -> closedCount == streamCount);
+        return requireNoLostRows(namesByTable, state)
+                .thenCompose(_ -> changeStates(namesByTable, state, closedCount -> closedCount == streamCount));
     }
 
     /** Abandons the holes that the streams have now, and changes no state. Returns the abandoned spans of each partition. */
@@ -130,6 +134,23 @@ public final class StreamAdministration {
                                 .thenRun(() -> versionGuard.ifPresent(guard -> guard.requireKnownHoles(holes)))
                                 .thenCompose(_ -> caller.call(
                                         request.id(), StreamMethods.ABANDON_HOLES, holes, STATE_TIMEOUT_NANOS))));
+    }
+
+    /** A held cluster accepts no input, so a pause or a close of an active stream would give up the rows that the restore has lost. */
+    private CompletableFuture<List<Void>> requireNoLostRows(Map<String, List<String>> namesByTable, StreamState state) {
+        boolean isHeld = catalog.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) != null;
+        return callPrimaries(
+                isHeld && state != StreamState.ACTIVE ? namesByTable : Map.of(),
+                state,
+                request -> caller.call(request.id(), StreamMethods.GET_STATE_VERSION, request, STATE_TIMEOUT_NANOS)
+                        .thenAccept(version -> version.versionsByStream().forEach((name, stream) -> {
+                            if (stream.state() == StreamState.ACTIVE) {
+                                throw new AustralisException(
+                                        AustralisException.Code.CONFLICT,
+                                        "the restore may have lost rows of stream '" + name
+                                                + "'; run 'australis nodes release', send those rows again, and then repeat the statement");
+                            }
+                        })));
     }
 
     /** Decides on a refusal before any partition changes. A stream that is closed meanwhile counts as closed afterwards. */

@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
+import org.australis.testkit.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Segments that overlap rows which the retention has removed. */
 class TrimmedResendTest {
@@ -109,6 +111,20 @@ class TrimmedResendTest {
         assertThat(send(SECOND, SECOND + TICK, site.generateRows(SECOND, SECOND + TICK)))
                 .startsWith("TRIMMED");
         assertThat(send(SECOND, SECOND + TICK, Batch.EMPTY)).startsWith("TRIMMED");
+    }
+
+    @Test
+    @ExpectedToFail(value = "U59", withExceptions = AssertionError.class)
+    void segmentThatItsSourceHadJoinedWithOthersIsAcknowledged() {
+        long outageStart = site.getBoundary();
+        SimulatedNetwork.Split split = cluster.network.isolate(site.endpoint.name());
+        cluster.world.runFor(5 * SECOND);
+        cluster.network.heal(split);
+        cluster.world.runFor(40 * SECOND);
+
+        long from = outageStart + SECOND;
+        assertThat(send(from, from + TICK, site.generateRows(from, from + TICK)))
+                .isEqualTo(ACKNOWLEDGED);
     }
 
     /** Returns {@link #ACKNOWLEDGED}, or the error's code and message. */

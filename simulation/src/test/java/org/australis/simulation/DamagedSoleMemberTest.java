@@ -3,10 +3,12 @@ package org.australis.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.concurrent.CompletableFuture;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster of one node, whose newest chunk is damaged in the segment of second 4. */
 class DamagedSoleMemberTest {
@@ -52,6 +54,18 @@ class DamagedSoleMemberTest {
                         .getFirst()
                         .blockers())
                 .anyMatch(blocker -> blocker.detail().contains("ALTER TABLE readings FORCE RECOVERY IN REGION 'r1'"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "U10", withExceptions = AssertionError.class)
+    void identicalResendRepairsTheEntry() {
+        createQuery();
+        script.world.runFor(60 * SECOND);
+
+        CompletableFuture<?> resend = script.sendSegment(1, 4, 5, new ScriptedCluster.Reading(4, 4));
+        script.world.runFor(10 * SECOND);
+
+        assertThat(resend).isCompleted();
     }
 
     private RecordReader createQuery() {

@@ -104,6 +104,18 @@ class LaggingRecordTest {
         assertThat(fetchProgress().state()).isEqualTo("active");
     }
 
+    @Test
+    void streamIsNotReportedAsPausedWhileItHasARestoreTime() {
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings PAUSE");
+
+        script.restartNodes();
+        script.world.runFor(10 * SECOND);
+
+        assertThat(fetchProgress().state()).isEqualTo("active");
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings PAUSE");
+        assertThat(fetchProgress().state()).isEqualTo("paused");
+    }
+
     private void restartAllButOneMember() {
         String absentMember = listMembers().get(1);
         script.listNodeNames().forEach(node -> script.world.getProcess(node).crash());

@@ -5,6 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
@@ -20,6 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A token is valid in the backups of all nodes. */
 class RestoreHoldTest {
     private static final String SECRET = "reader-secret";
+    private static final String OPERATOR_SECRET = "operator-secret";
 
     private final ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
     private final List<SimulatedProcess> nodes =
@@ -48,6 +50,35 @@ class RestoreHoldTest {
         assertThat(releaseCluster()).isTrue();
         script.cluster.await(acknowledgement);
         assertThat(nodes).noneMatch(this::acceptsToken);
+    }
+
+    @Test
+    void restoredClusterDoesNotAcceptARevokedAdminToken() {
+        createOperatorTokenAndBackups();
+        script.cluster.await(script.cluster.getAdmin().revokeToken("operator"));
+        script.world.runFor(2 * SECOND);
+        restoreNodes(nodes);
+
+        assertThat(script.world.tryRunUntil(
+                        () -> nodes.stream().anyMatch(node -> acceptsSecret(node, OPERATOR_SECRET)), 30 * SECOND))
+                .isFalse();
+        assertThat(releaseCluster()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "U28", withExceptions = AssertionError.class)
+    void restoredClusterDoesNotAcceptTheRevokedTokenOfItsDirectory() {
+        createOperatorTokenAndBackups();
+        var _ = script.cluster.getAdmin().revokeToken("admin");
+        script.world.runFor(2 * SECOND);
+        restoreNodes(nodes);
+        script.world.runFor(10 * SECOND);
+
+        CompletableFuture<?> release =
+                new AdminClient(script.cluster.createClient("former-admin", "r1")).releaseCluster();
+        script.world.runFor(10 * SECOND);
+
+        assertThat(release).isNotCompleted();
     }
 
     @Test
@@ -173,14 +204,28 @@ class RestoreHoldTest {
         restoredNodes.forEach(SimulatedProcess::restart);
     }
 
+    private void createOperatorTokenAndBackups() {
+        script.cluster.await(script.cluster
+                .getAdmin()
+                .createToken(
+                        new Principal("operator", Role.ADMIN, List.of(), BearerToken.hashSecret(OPERATOR_SECRET))));
+        script.world.runFor(2 * SECOND);
+        assertThat(nodes).allMatch(node -> acceptsSecret(node, OPERATOR_SECRET));
+        backups = nodes.stream().map(node -> node.getDisk().copy()).toList();
+    }
+
     private boolean acceptsToken(SimulatedProcess node) {
+        return acceptsSecret(node, SECRET);
+    }
+
+    private boolean acceptsSecret(SimulatedProcess node, String secret) {
         try {
             return script.cluster
-                            .getEndpoint(node.getName())
-                            .authenticator()
-                            .authenticateClient(SECRET)
-                            .role()
-                    == Role.READ;
+                    .getEndpoint(node.getName())
+                    .authenticator()
+                    .authenticateClient(secret)
+                    .tokenHash()
+                    .equals(BearerToken.hashSecret(secret));
         } catch (AustralisException _) {
             return false;
         }

@@ -11,6 +11,8 @@ import org.australis.protocol.admin.ClusterStatus;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which streams get a restore time. The backup has one stream of {@code readings}, and none of {@code markers}. */
 class RestoreTimeTest {
@@ -105,6 +107,25 @@ class RestoreTimeTest {
                         .getFirst()
                         .message())
                 .isEqualTo("replaced query q at 1970-01-01T00:00:10Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PAUSE", "CLOSE"})
+    void activeStreamKeepsItsLostSpanOpenDuringTheHold(String action) {
+        String statement = "ALTER STREAM '1' INTO readings " + action;
+        restoreNodesAfter(
+                () -> {
+                    script.commitSegment(1, 0, 5, new ScriptedCluster.Reading(1, 1));
+                    // The lost change of the catalog reveals the restore.
+                    script.cluster.executeSql(statement + "; CREATE TABLE lost (ts TIMESTAMP(6))");
+                },
+                nodes);
+
+        assertThatThrownBy(() -> script.cluster.executeSql(statement)).hasMessageContaining("send those rows again");
+
+        script.cluster.await(script.cluster.getAdmin().releaseCluster());
+        script.commitSegment(1, 0, 5, new ScriptedCluster.Reading(1, 1));
+        script.cluster.executeSql(statement);
     }
 
     private void restoreNodesAfter(Runnable lostAction, List<SimulatedProcess> restoredNodes) {

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
@@ -22,7 +23,11 @@ public final class Authenticator {
     private static final long NO_CATALOG = -1;
     private static final int MAX_FOREIGN_TOKEN_COUNT = 10_000;
 
-    private record Tokens(long catalogVersion, Map<String, Principal> principalsByHash, String nonAdminRefusal) {}
+    private record Tokens(
+            long catalogVersion,
+            Map<String, Principal> principalsByHash,
+            String refusal,
+            Predicate<Principal> isExempt) {}
 
     private final @Nullable String nodeTokenHash;
     private volatile Principal initialAdmin;
@@ -31,7 +36,7 @@ public final class Authenticator {
     private final Set<BearerToken> foreignTokens = ConcurrentHashMap.newKeySet();
 
     private @Nullable Supplier<CompletableFuture<?>> synchronizer;
-    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of(), "");
+    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of(), "", _ -> true);
     private volatile Set<String> removedNodes = Set.of();
     private volatile boolean ownNodeRemoved;
 
@@ -61,17 +66,19 @@ public final class Authenticator {
 
     /** Replaces the valid tokens. Call it on the event loop. */
     public void setTokens(long catalogVersion, List<Principal> principals) {
-        setTokens(catalogVersion, principals, "");
+        setTokens(catalogVersion, principals, "", _ -> true);
     }
 
-    /** Unless {@code nonAdminRefusal} is empty, a token without the admin role gets UNAVAILABLE with that message. */
-    public void setTokens(long catalogVersion, List<Principal> principals, String nonAdminRefusal) {
+    /** Unless {@code refusal} is empty, a token that is not exempt gets UNAVAILABLE with that message. */
+    public void setTokens(
+            long catalogVersion, List<Principal> principals, String refusal, Predicate<Principal> isExempt) {
         Tokens previous = tokens;
         tokens = new Tokens(
                 catalogVersion,
                 principals.stream()
                         .collect(Collectors.toMap(Principal::tokenHash, principal -> principal, (first, _) -> first)),
-                nonAdminRefusal);
+                refusal,
+                isExempt);
         if (previous.principalsByHash().values().stream().anyMatch(this::isRevoked)) {
             revocationListeners.forEach(Runnable::run);
         }
@@ -124,9 +131,9 @@ public final class Authenticator {
         BearerToken token = BearerToken.parse(tokenText);
         Principal principal = current.principalsByHash().get(token.hash());
         if (principal != null
-                && principal.role() != Role.ADMIN
-                && !current.nonAdminRefusal().isEmpty()) {
-            throw new AustralisException(AustralisException.Code.UNAVAILABLE, current.nonAdminRefusal());
+                && !current.refusal().isEmpty()
+                && !current.isExempt().test(principal)) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, current.refusal());
         }
         if (principal != null) {
             return principal;

@@ -5,7 +5,7 @@ import org.australis.catalog.CatalogSnapshot;
 
 /**
  * Exists from a {@link RestoreEntry} until an operator has repeated the lost changes and releases the cluster. Meanwhile
- * the cluster refuses input, and tokens without the admin role.
+ * the cluster refuses input, and every token but {@code admin.token}.
  *
  * @param time that of the {@link RestoreEntry}
  */
@@ -17,6 +17,6 @@ public record RestoreHoldEntry(long time) {
     public static String describeHold(CatalogSnapshot snapshot) {
         return snapshot.find(KIND, NAME) == null
                 ? ""
-                : "the cluster has been restored from a backup, and accepts no input and only admin tokens until an operator has repeated the lost changes and has run 'australis nodes release'";
+                : "the cluster has been restored from a backup, and accepts no input and only admin.token until an operator has repeated the lost changes and has run 'australis nodes release'";
     }
 }

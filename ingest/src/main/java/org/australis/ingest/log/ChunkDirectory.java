@@ -25,6 +25,8 @@ final class ChunkDirectory {
     private final Storage storage;
     private final String path;
     private final Supplier<Runnable> syncTracker;
+    /** While {@link #openChunks} runs, the end of the last chunk that has contradicted the checkpoint. */
+    private long divergentEndIndex;
 
     /** {@code syncTracker} returns the callback for a change that must be durable before the log's next sync ends. */
     ChunkDirectory(Storage storage, String path, Supplier<Runnable> syncTracker) {
@@ -58,6 +60,7 @@ final class ChunkDirectory {
             }
         }
         List<Chunk> chunks = new ArrayList<>();
+        divergentEndIndex = 0;
         try {
             for (int index = 0; index < starts.size(); index++) {
                 long firstIndex = starts.get(index);
@@ -105,10 +108,16 @@ final class ChunkDirectory {
      * uncommitted entries were truncated, and the checkpoint after that.
      */
     private List<Chunk> removeDivergentEntries(Chunk chunk, LogOutline checkpoint) {
-        long divergenceIndex = findDivergence(chunk, checkpoint);
+        // A chunk of an earlier format version cannot show that it is not the continuation of replaced entries.
+        long divergenceIndex = chunk.getFirstIndex() == divergentEndIndex
+                        && chunk.getFirstIndex() <= checkpoint.lastIndex()
+                        && chunk.getTerms().priorId() == ChunkTerms.UNKNOWN_ID
+                ? chunk.getFirstIndex()
+                : findDivergence(chunk, checkpoint);
         if (divergenceIndex == chunk.getEndIndex()) {
             return List.of(chunk);
         }
+        divergentEndIndex = chunk.getEndIndex();
         SpanSet divergentIndexes = new SpanSet();
         divergentIndexes.add(divergenceIndex, Long.MAX_VALUE);
         AustralisException cause = AustralisException.corrupt(

@@ -1,27 +1,33 @@
 package org.australis.ingest.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.australis.core.io.Environment;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.source.LogOutline;
+import org.australis.protocol.source.LogPosition;
+import org.australis.protocol.source.Term;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unsealed chunk of format version 1, whose records have no {@link EntryHeader}. */
 class ChunkVersionTest {
     private static final String PATH = "log/0000000000000000001.log";
     private static final int ENTRY_COUNT = 4;
+    private static final Term LATER_TERM = new Term(1, 2, 7);
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final SimulatedProcess process = world.addProcess("node", "region");
@@ -30,13 +36,7 @@ class ChunkVersionTest {
 
     @BeforeEach
     void writeChunk() {
-        RecordFile file = RecordFile.open(environment.storage(), PATH, new FileFormat("AILG", 1));
-        file.append(Chunk.encodeHeader(1, BEGINNING));
-        for (int index = 1; index <= ENTRY_COUNT; index++) {
-            positions.add(file.append(createEntry(index).bytes()));
-        }
-        file.sync(file::close);
-        world.runFor(SECOND);
+        writeChunk(PATH, 1, ChunkVersionTest::createEntry);
     }
 
     @Test
@@ -145,6 +145,49 @@ class ChunkVersionTest {
         sealChunkAndDamageIndex();
 
         assertThat(openLog(ENTRY_COUNT + 1).getGaps()).isEmpty();
+    }
+
+    /** A new term has replaced the entries from index 3 on, after a backup had copied both chunks. */
+    @Test
+    void chunkThatContinuesReplacedEntriesIsNotUsed() {
+        writeSecondChunk();
+
+        assertThat(openLogAfterTermStart(3).getGaps())
+                .extracting(LogGap::firstIndex, LogGap::endIndex)
+                .containsExactly(tuple(3L, 2L * ENTRY_COUNT + 1));
+    }
+
+    /** The backup has copied the second chunk before the new term, and the first one after it. */
+    @Test
+    @ExpectedToFail(value = "U7", withExceptions = AssertionError.class)
+    void chunkOfReplacedEntriesAfterACurrentChunkIsNotUsed() {
+        writeSecondChunk();
+        environment.storage().delete(PATH);
+        writeChunk(
+                PATH,
+                1,
+                index -> index == 3 ? EncodedEntry.encode(new LogEntry.TermStart(LATER_TERM)) : createEntry(index));
+
+        assertThat(openLogAfterTermStart(3).findChunkStart(ENTRY_COUNT + 1)).isZero();
+    }
+
+    private void writeSecondChunk() {
+        writeChunk("log/0000000000000000005.log", ENTRY_COUNT + 1, ChunkVersionTest::createEntry);
+    }
+
+    private void writeChunk(String path, int firstIndex, IntFunction<EncodedEntry> entryFactory) {
+        RecordFile file = RecordFile.open(environment.storage(), path, new FileFormat("AILG", 1));
+        file.append(Chunk.encodeHeader(firstIndex, BEGINNING));
+        for (int index = firstIndex; index < firstIndex + ENTRY_COUNT; index++) {
+            positions.add(file.append(entryFactory.apply(index).bytes()));
+        }
+        file.sync(file::close);
+        world.runFor(SECOND);
+    }
+
+    private EntryLog openLogAfterTermStart(long index) {
+        LogOutline checkpoint = new LogOutline(List.of(new LogPosition(LATER_TERM, index)), 2 * ENTRY_COUNT);
+        return new EntryLog(environment, "log", 1 << 20, checkpoint, BEGINNING, _ -> true, null);
     }
 
     private void damageSecondAndThirdEntry() {
