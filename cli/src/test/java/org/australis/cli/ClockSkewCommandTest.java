@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -14,6 +16,26 @@ import org.junit.jupiter.api.Timeout;
 class ClockSkewCommandTest extends SingleNodeFixture {
     private static final String FUTURE_ROW = "2172-01-08 05:00:00,1,99\n";
     private static final String CAUSE = "2172-01-08T05:00:00Z is ahead of the cluster's clock, 20";
+
+    @Test
+    void aRowThatWasAheadOfTheClockAndIsReadLateMakesNoRowLate() throws Exception {
+        runCommand("sql", "-e", """
+                CREATE TABLE delayed (ts TIMESTAMP(3), n INT) WITH (max_clock_skew = '2s'); CREATE STREAM '1' INTO delayed;
+                CREATE QUERY delayed_rows WITH (replicas = 1) AS SELECT n FROM delayed""").assertSuccess();
+        Path file = Files.writeString(
+                directory.resolve("delayed.csv"), "ts,n\n" + formatTime(1) + ",1\n" + formatTime(3) + ",2\n");
+        Object[] command = {"ingest", "delayed", file, "--follow"};
+        try (CommandProcess _ = startCommand(command)) {
+            readRecordUntil("delayed", 2);
+        }
+        Instant futureTime = Instant.ofEpochMilli(System.currentTimeMillis() + 2100);
+        appendText(file, futureTime + ",9\n" + formatTime(4) + ",3\n" + formatTime(6) + ",4\n");
+        Thread.sleep(Duration.between(Instant.now(), futureTime.minusSeconds(1)));
+        try (CommandProcess agent = startCommand(command)) {
+            agent.waitForOutput("rows read 3");
+            assertThat(readRecordUntil("delayed", 5)).isEqualTo("1 2 3");
+        }
+    }
 
     @Test
     void futureRowStopsTheCommandAtItsLineAndTheStreamStaysUsable() throws IOException {

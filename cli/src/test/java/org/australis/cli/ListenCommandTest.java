@@ -16,16 +16,102 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import org.australis.connectors.listen.ListenAddress;
+import org.australis.core.time.Span;
 import org.australis.runtime.security.ClusterCredentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** {@code ingest --listen} on loopback. */
 @Timeout(180)
 class ListenCommandTest extends SingleNodeFixture {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    @Test
+    void aBacklogOfOneSenderMakesNoRowOfAnotherLate() throws Exception {
+        createTable("backlog", 1, 2);
+        try (CommandProcess ingest =
+                startCommand("ingest", "backlog", "--listen=0", "--allow-unauthenticated", "--senders=2")) {
+            int port = waitForPort(ingest);
+            ingest.sendSignal("STOP");
+            try (Socket persistent = new Socket(LOOPBACK, port)) {
+                persistent
+                        .getOutputStream()
+                        .write(formatRows("1,1,10", "4,1,40", "9,1,90").getBytes(StandardCharsets.UTF_8));
+                for (String row : List.of("1.5,2,15", "3,2,30", "5,2,50")) {
+                    sendText(new Socket(LOOPBACK, port), formatRows(row));
+                }
+                ingest.sendSignal("CONT");
+                ingest.waitForOutput("rows read 6");
+                assertThat(readRecordUntil("backlog", 8)).isEqualTo("1,11,10 2,12,15 2,12,30 1,11,40 2,12,50");
+            }
+        }
+    }
+
+    @Test
+    void aResetConnectionLeavesAGap() throws Exception {
+        String table = "reset";
+        createTable(table, 1);
+        try (CommandProcess ingest =
+                startCommand("ingest", table, "--listen=0", "--allow-unauthenticated", "--on-error=skip")) {
+            int port = waitForPort(ingest);
+            try (Socket socket = new Socket(LOOPBACK, port)) {
+                socket.getOutputStream().write(formatRows("1,1,10", "3,1,30").getBytes(StandardCharsets.UTF_8));
+                readRecordUntil(table, 2);
+                socket.setSoLinger(true, 0);
+            }
+            sendText(new Socket(LOOPBACK, port), formatRows("5,1,50", "7,1,70", "9,1,90"));
+            Span hole = GapTest.waitForHole(table);
+            assertThat(hole)
+                    .isEqualTo(new Span(
+                            GapTest.createSpan(2, 6).from(),
+                            GapTest.createSpan(2, 6).to() + 1));
+            GapTest.fillHole(table, hole, writeFile("4,1,40"));
+            assertThat(readRecordUntil(table, 8)).isEqualTo("1,11,10 1,11,30 1,11,40 1,11,50 1,11,70");
+        }
+    }
+
+    /** The blank datagrams exceed the largest receive buffer that the agent can get. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void droppedDatagramsLeaveAGap() throws Exception {
+        createTable("overflow", 1);
+        try (CommandProcess ingest = startCommand(
+                        "ingest",
+                        "overflow",
+                        "--listen=udp://0",
+                        "--allow-unauthenticated",
+                        "--columns=ts,n",
+                        "--on-error=skip",
+                        "--on-gap=abandon");
+                DatagramSocket socket = new DatagramSocket(0, LOOPBACK)) {
+            socket.connect(LOOPBACK, waitForPort(ingest));
+            sendDatagram(socket, formatTime(1) + " 10\n" + formatTime(3) + " 30");
+            readRecordUntil("overflow", 2);
+            ingest.sendSignal("STOP");
+            for (int index = 0; index < 2400; index++) {
+                sendDatagram(socket, " ".repeat(60_000));
+            }
+            ingest.sendSignal("CONT");
+            ingest.waitForOutput("datagrams were lost");
+            for (int second = 5;
+                    listStatuses("overflow").getFirst().abandonedSpans().isEmpty();
+                    second++) {
+                sendDatagram(socket, formatTime(second) + " 50");
+                Thread.sleep(50);
+            }
+            assertThat(listStatuses("overflow")
+                            .getFirst()
+                            .abandonedSpans()
+                            .getFirst()
+                            .from())
+                    .isEqualTo(GapTest.createSpan(2, 3).from());
+        }
+    }
 
     @Test
     void tcpWaitsForTheMarkerOfEachSenderAndSurvivesBadConnections() throws Exception {
@@ -117,6 +203,11 @@ class ListenCommandTest extends SingleNodeFixture {
                         .isInstanceOf(IOException.class);
             }
             ingest.waitForOutput("refused connection");
+            // In sequence, their handshakes would take longer than the timeout of this test.
+            List<Socket> idleSockets = new ArrayList<>();
+            for (int index = 0; index < 60; index++) {
+                idleSockets.add(new Socket(LOOPBACK, port));
+            }
             try (Socket transport = new Socket(LOOPBACK, port);
                     Socket trusted =
                             sender.context().getSocketFactory().createSocket(transport, "localhost", port, true)) {
@@ -125,6 +216,10 @@ class ListenCommandTest extends SingleNodeFixture {
                 assertThat(transport.getInputStream().available())
                         .as("unread bytes, with which a close is a reset")
                         .isZero();
+            } finally {
+                for (Socket socket : idleSockets) {
+                    socket.close();
+                }
             }
         }
     }

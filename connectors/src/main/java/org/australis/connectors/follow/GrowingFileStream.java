@@ -14,6 +14,7 @@ import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
 import org.australis.connectors.input.TextPosition;
 import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a file that another process appends to, until that writer has left it. It fails if the file is truncated or rewritten,
  * and throws {@link BreakException} if that may have happened before its first record. */
@@ -25,6 +26,10 @@ public final class GrowingFileStream extends InputStream {
     private final BooleanSupplier hasWriterLeft;
     private final RowProbe probe;
     private long offset;
+
+    /** When the last read that has found the end of the file began. */
+    private volatile @Nullable Long endReadNanos;
+
     private TextPosition lastPosition;
 
     /** The last bytes that were read. A file that is rewritten to at least its former size differs only in content. */
@@ -70,6 +75,7 @@ public final class GrowingFileStream extends InputStream {
     @Override
     public int read(byte[] buffer, int bufferOffset, int length) throws IOException {
         while (true) {
+            long startNanos = System.nanoTime();
             // The check precedes the read, so that the file is read to its end.
             boolean isLastRead = hasWriterLeft.getAsBoolean();
             int count = file.channel.read(ByteBuffer.wrap(buffer, bufferOffset, length), offset);
@@ -88,6 +94,7 @@ public final class GrowingFileStream extends InputStream {
             if (count >= 0 || isLastRead) {
                 return count;
             }
+            endReadNanos = startNanos;
             try {
                 Thread.sleep(POLL_INTERVAL);
             } catch (InterruptedException _) {
@@ -95,6 +102,12 @@ public final class GrowingFileStream extends InputStream {
                 throw new InterruptedIOException("interrupted while following " + path);
             }
         }
+    }
+
+    /** Returns whether every byte that the file had at {@code nanos} was returned before the current read. */
+    public boolean hasReachedEndSince(long nanos) {
+        Long readNanos = endReadNanos;
+        return readNanos != null && readNanos - nanos >= 0;
     }
 
     /** Returns {@code position} with the fingerprint of the bytes that were read before it. */

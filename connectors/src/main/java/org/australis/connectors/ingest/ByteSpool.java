@@ -51,6 +51,11 @@ final class ByteSpool implements ByteSink {
         final NavigableSet<Long> fileOffsets = new TreeSet<>();
         long size;
         long readOffset;
+
+        /** The reader has passed on the bytes before this offset, since it has asked for more at {@link #consumedNanos}. */
+        long consumedOffset;
+
+        long consumedNanos = System.nanoTime();
         boolean hasEnded;
     }
 
@@ -58,11 +63,13 @@ final class ByteSpool implements ByteSink {
     private final Consumer<String> messages;
     private final NavigableMap<Long, Connection> connections = new TreeMap<>();
     private final Set<Path> unsyncedFiles = new LinkedHashSet<>();
-    private final List<String> lossCauses = new ArrayList<>();
+
     private final Object syncLock = new Object();
     private long connectionCount;
     private long unreadByteCount;
     private int activeWriteCount;
+    private long pollNanos = System.nanoTime();
+    private boolean isWriterBlocked;
     private boolean isStopped;
     private @Nullable IOException failure;
 
@@ -85,7 +92,8 @@ final class ByteSpool implements ByteSink {
             if (!connection.fileOffsets.isEmpty()) {
                 connection.size = connection.fileOffsets.last()
                         + Files.size(getPath(entry.getKey(), connection.fileOffsets.last()));
-                unreadByteCount += connection.size;
+                connection.readOffset = connection.fileOffsets.first();
+                unreadByteCount += connection.size - connection.readOffset;
             }
         }
     }
@@ -105,8 +113,19 @@ final class ByteSpool implements ByteSink {
     }
 
     @Override
+    public synchronized boolean isFull() {
+        return unreadByteCount >= MAX_UNREAD_BYTES;
+    }
+
+    /** The connections that wait for their turn must not block one that is being read. */
+    @Override
+    public synchronized boolean canAppendBytes(long number) {
+        Connection connection = Objects.requireNonNull(connections.get(number));
+        return !isFull() || connection.readOffset >= connection.size;
+    }
+
+    @Override
     public synchronized long openConnection() throws IOException {
-        waitUntil(() -> unreadByteCount < MAX_UNREAD_BYTES);
         requireNotStopped();
         connections.put(++connectionCount, new Connection());
         notifyAll();
@@ -131,8 +150,8 @@ final class ByteSpool implements ByteSink {
         long fileOffset;
         synchronized (this) {
             connection = Objects.requireNonNull(connections.get(number));
-            // The connections that wait for their turn must not block one that is being read.
-            waitUntil(() -> unreadByteCount < MAX_UNREAD_BYTES || connection.readOffset >= connection.size);
+            isWriterBlocked = false;
+            waitUntil(() -> canAppendBytes(number));
             requireNotStopped();
             activeWriteCount++;
             fileOffset = Objects.requireNonNullElse(
@@ -161,14 +180,31 @@ final class ByteSpool implements ByteSink {
     }
 
     @Override
-    public synchronized void reportLoss(String cause) {
-        lossCauses.add(cause);
+    public synchronized void recordPoll(long startNanos) {
+        pollNanos = startNanos;
     }
 
-    synchronized List<String> takeLossCauses() {
-        List<String> causes = List.copyOf(lossCauses);
-        lossCauses.clear();
-        return causes;
+    /** For input that cannot be polled: the writer waits in a read until its next {@link #appendBytes}. */
+    synchronized void recordBlockingRead() {
+        isWriterBlocked = true;
+    }
+
+    /** See {@link #recordPoll}. */
+    synchronized boolean hasPolledSince(long nanos) {
+        return isWriterBlocked || pollNanos - nanos >= 0;
+    }
+
+    /** Returns whether the reader of a connection had passed on all of its bytes by {@code nanos}, and waits for more. */
+    synchronized boolean isIdleSince(long number, long nanos) {
+        Connection connection = connections.get(number);
+        return connection != null
+                && !connection.hasEnded
+                && connection.consumedOffset == connection.size
+                && nanos - connection.consumedNanos >= 0;
+    }
+
+    synchronized boolean hasConnectionAfter(long number) {
+        return connections.lastKey() > number;
     }
 
     /** Makes each reader fail once it has read all bytes. */
@@ -196,7 +232,9 @@ final class ByteSpool implements ByteSink {
 
     /** Once writing has stopped, the producer may have bytes that never arrive. */
     synchronized boolean mayHaveUnreadBytes() {
-        return unreadByteCount > 0 || activeWriteCount > 0 || isStopped;
+        return activeWriteCount > 0
+                || isStopped
+                || connections.values().stream().anyMatch(connection -> connection.consumedOffset < connection.size);
     }
 
     /** Returns the numbers of the connections that have bytes after {@code state}. */
@@ -263,6 +301,10 @@ final class ByteSpool implements ByteSink {
     private int readBytes(long number, Connection connection, ByteBuffer target) throws IOException {
         long fileOffset;
         synchronized (this) {
+            if (connection.consumedOffset != connection.readOffset) {
+                connection.consumedOffset = connection.readOffset;
+                connection.consumedNanos = System.nanoTime();
+            }
             waitUntil(() -> connection.readOffset < connection.size || connection.hasEnded);
             if (connection.readOffset == connection.size && failure != null) {
                 throw failure;

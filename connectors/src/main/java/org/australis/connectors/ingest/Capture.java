@@ -17,7 +17,6 @@ import org.australis.connectors.ingest.CaptureDirectory.Description;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
 import org.australis.connectors.input.RawLines;
-import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.TextPosition;
@@ -153,10 +152,18 @@ final class Capture implements LiveInput, Closeable {
     }
 
     @Override
-    public List<Rejection> takeLosses() {
-        return spool.takeLossCauses().stream()
-                .map(cause -> new Rejection(description.inputName(), Rejection.NO_LINE, null, cause, ""))
-                .toList();
+    public boolean hasPolledSince(long nanos) {
+        return spool.hasPolledSince(nanos);
+    }
+
+    @Override
+    public boolean isIdleSince(long connection, long nanos) {
+        return spool.isIdleSince(connection, nanos);
+    }
+
+    @Override
+    public boolean hasConnectionAfter(long connection) {
+        return spool.hasConnectionAfter(connection);
     }
 
     @Override

@@ -1,8 +1,11 @@
 package org.australis.connectors.ingest;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.australis.connectors.ingest.ContinuityOptions.Overlap;
 import org.australis.connectors.ingest.IngestOptions.Mode;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ final class Continuity {
     private boolean followsGap;
     private boolean declaresGapsEmpty;
     private boolean mayFeedRepeat = true;
+    private List<Span> lostSpans = List.of();
     private long earliestRowTime;
     private long completeFrom = Timestamps.END;
     private long startBoundary = Timestamps.END;
@@ -52,6 +56,7 @@ final class Continuity {
         startBoundary = feed.getStartBoundary();
         fillEnd = mode == Mode.FILES && startBoundary != Timestamps.END ? feed.getBoundary() : Timestamps.END;
         mayFeedRepeat = feed.mayRepeatInput();
+        lostSpans = feed.listLostSpans();
         inputId = mode == Mode.TOPIC ? feed.getInputId() : inputId;
     }
 
@@ -112,6 +117,24 @@ final class Continuity {
         long provenFrom = Math.min(options.completeFrom(), Math.min(completeFrom, inputEnd));
         boolean isDeclared = declaresGapsEmpty || options.isCompleteFromBoundary() || (point.isUnused() && !followsGap);
         return isDeclared ? Math.min(provenFrom, point.sentEnd()) : provenFrom;
+    }
+
+    /** Returns the first time from {@code time} on that is in no span whose rows the input has lost. */
+    long skipLostSpan(long time) {
+        return lostSpans.stream()
+                .filter(span -> span.from() <= time && time < span.to())
+                .mapToLong(Span::to)
+                .findFirst()
+                .orElse(time);
+    }
+
+    /** Returns the next start or end of a lost span, or END. No step may cross it. */
+    long findLossEdgeAfter(long time) {
+        return lostSpans.stream()
+                .flatMapToLong(span -> LongStream.of(span.from(), span.to()))
+                .filter(edge -> edge > time)
+                .findFirst()
+                .orElse(Timestamps.END);
     }
 
     /** Returns the time before which this run has at most a part of the input's rows, and so can neither send nor compare a span. */

@@ -1,25 +1,43 @@
 package org.australis.connectors.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 
 /**
- * Tracks the boundary of unbounded input, and rejects the rows behind it. Apart from {@link #advanceBoundary} and the clock skew, the outcome
- * depends on the input alone, so a repeated ingest sends the same rows.
+ * Decides how far the boundary of live input may advance, and rejects the rows behind it. Each file, pipe, socket and partition has
+ * one. Unless the clock or a second connection takes part, the outcome depends on the input alone, so a repeated ingest sends the same rows.
  */
 public final class DisorderFilter {
-    /** The times that a later run needs to continue the input. {@code earliestTime} is that of the earliest accepted row. */
-    record State(long earliestTime, long latestTime, long boundary, long precedingRowsEnd) {
+    /**
+     * The times that a later run needs to continue the input.
+     *
+     * @param earliestTime that of the earliest accepted row
+     * @param lostSpans omitted if empty, as it is by earlier releases
+     */
+    record State(
+            long earliestTime,
+            long latestTime,
+            long boundary,
+            long precedingRowsEnd,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Span> lostSpans) {
         static final State INITIAL =
-                new State(Timestamps.END, Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END);
+                new State(Timestamps.END, Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END, List.of());
     }
 
     private final String timeColumn;
@@ -27,14 +45,17 @@ public final class DisorderFilter {
 
     private final long maxLagNanos;
     private final ChunkFilter chunkFilter;
+    private final int senderCount;
     private final MarkerTracker markers;
+    final RowProgress progress;
+    final LostSpans losses;
     private long firstMarkerTime = Timestamps.END;
-    private long firstBlockEnd = Timestamps.END;
+
     private long earliestTime = Timestamps.END;
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
     private String boundaryOrigin = "";
-    private long precedingRowsEnd = Timestamps.END;
+    private PrecedingRows precedingRows;
 
     /** {@code maxDisorderNanos} is {@code Timestamps.END} if rows do not advance the boundary. */
     DisorderFilter(
@@ -43,12 +64,16 @@ public final class DisorderFilter {
         this.chunkFilter = chunkFilter;
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.maxDisorderNanos = maxDisorderNanos;
+        this.senderCount = senderCount;
         markers = new MarkerTracker(senderCount);
+        progress = new RowProgress(senderCount);
+        losses = new LostSpans(maxDisorderNanos);
+        precedingRows = new PrecedingRows(maxDisorderNanos, Timestamps.END, false);
     }
 
     /** Returns the time before which no more rows are accepted. */
     public long getBoundary() {
-        return Math.max(declaredBoundary, Timestamps.subtract(latestTime, maxDisorderNanos));
+        return Math.max(declaredBoundary, Timestamps.subtract(progress.getConfirmedTime(), maxDisorderNanos));
     }
 
     public long getLatestTime() {
@@ -57,17 +82,17 @@ public final class DisorderFilter {
 
     /** Returns a time after every row that the producer may have written before this input began, or END while none is known. */
     public long getPrecedingRowsEnd() {
-        return precedingRowsEnd;
+        return precedingRows.getEnd();
     }
 
     /** Returns the boundary that the producer had reached when this input began, at most; or END. */
     public long getStartBoundary() {
-        return Math.min(firstMarkerTime, precedingRowsEnd);
+        return Math.min(firstMarkerTime, precedingRows.getEnd());
     }
 
-    /** Continues where another filter had this latest time. */
-    public void restoreLatestTime(long time) {
-        latestTime = time;
+    /** Continues where another filter had these times. */
+    public void restoreTimes(long storedLatestTime, long boundary) {
+        restoreState(new State(Timestamps.END, storedLatestTime, boundary, Timestamps.END, List.of()), List.of());
     }
 
     /** {@code origin} tells the user of a late row what has set the boundary. */
@@ -80,40 +105,78 @@ public final class DisorderFilter {
 
     /** {@code boundary} is a reading of the clock minus {@code --max-lag}. */
     public void advanceClockBoundary(long boundary) {
+        boundPrecedingRows(rows -> rows.addClockTime(Timestamps.add(boundary, maxLagNanos)));
         advanceBoundary(boundary, "--max-lag");
-        precedingRowsEnd = Math.min(precedingRowsEnd, Timestamps.add(boundary, maxLagNanos));
     }
 
     State getState() {
-        return new State(earliestTime, latestTime, getBoundary(), precedingRowsEnd);
+        return new State(earliestTime, latestTime, getBoundary(), precedingRows.getEnd(), losses.listSpans());
     }
 
-    void restoreState(State state) {
+    /** The latest row has not advanced the boundary if it was suspect or ahead of another connection, and it does not now. */
+    void restoreState(State state, Collection<Long> openConnections) {
         earliestTime = state.earliestTime();
         latestTime = state.latestTime();
-        precedingRowsEnd = state.precedingRowsEnd();
+        precedingRows =
+                new PrecedingRows(maxDisorderNanos, state.precedingRowsEnd(), latestTime != Timestamps.BEGINNING);
+        long confirmedTime =
+                maxDisorderNanos == Timestamps.END ? latestTime : Timestamps.add(state.boundary(), maxDisorderNanos);
+        progress.restoreTime(Math.min(latestTime, confirmedTime), openConnections);
+        losses.restoreSpans(state.lostSpans());
         advanceBoundary(state.boundary(), "an earlier run");
         if (!state.equals(State.INITIAL)) {
             markers.assumeMissedMarkers();
         }
     }
 
-    /** Rows of the next block may precede a marker, so only a marker after the first block bounds the unread rows. */
     private void applyMarker(long time, RowChunk chunk) {
-        long boundary = time == RowChunk.AFTER_LATEST_ROW ? Timestamps.add(latestTime, 1) : time;
-        if (firstBlockEnd == Timestamps.END) {
-            firstBlockEnd = Math.max(Math.max(boundary, getBoundary()), latestTime);
+        if (time == RowChunk.AFTER_LATEST_ROW) {
+            progress.acceptSuspectRows(Timestamps.END);
+        }
+        long boundary = time == RowChunk.AFTER_LATEST_ROW ? Timestamps.add(progress.getLatestTime(), 1) : time;
+        if (!precedingRows.hasMarker()) {
             boolean isTimed = chunk.getMarker().isPresent() && !chunk.isUntimedMarker();
             firstMarkerTime = isTimed && declaredBoundary == Timestamps.BEGINNING ? time : Timestamps.END;
-        } else if (boundary > firstBlockEnd) {
-            precedingRowsEnd = Math.min(precedingRowsEnd, boundary);
         }
+        boundPrecedingRows(rows -> rows.addMarker(boundary, Math.max(getBoundary(), latestTime)));
         advanceBoundary(boundary, "a marker");
     }
 
-    /** Returns the accepted rows of a chunk, and passes on its bad and late rows in line order. */
-    public Batch filterRows(RowChunk readChunk, Consumer<Rejection> rejectionConsumer) {
+    /** Applies {@code evidence} to the rows before the input, and to those of its last loss. Call it before the boundary advances. */
+    private void boundPrecedingRows(Consumer<PrecedingRows> evidence) {
+        evidence.accept(precedingRows);
+        PrecedingRows lostRows = losses.getLostRows();
+        if (lostRows != null) {
+            evidence.accept(lostRows);
+            losses.closeSpan(getBoundary());
+        }
+    }
+
+    /** A row that is read late passes the check of the clock, although it would not have on arrival. */
+    private boolean isSuspect(RowChunk chunk, int row, LongUnaryOperator arrivalTimes) {
+        long time = chunk.getTime(row);
+        if (time < chunkFilter.computeTimeLimit(progress.getLatestTime())) {
+            return false;
+        }
+        long arrivalTime = Math.max(progress.getLatestTime(), arrivalTimes.applyAsLong(chunk.getLineNumber(row)));
+        return arrivalTime != Timestamps.BEGINNING && time >= chunkFilter.computeTimeLimit(arrivalTime);
+    }
+
+    /**
+     * Returns the accepted rows of a chunk, and passes on its bad and late rows in line order.
+     *
+     * @param arrivalTimes gives, for a line number, a time by which that line had not arrived; or END if that does not matter
+     */
+    public Batch filterRows(RowChunk readChunk, LongUnaryOperator arrivalTimes, Consumer<Rejection> rejectionConsumer) {
         RowChunk chunk = chunkFilter.filterChunk(readChunk);
+        if (chunk.isLoss()) {
+            losses.beginLoss(getBoundary());
+            // Other connections and queued datagrams may have rows that were written before the lost ones.
+            if (senderCount == 1 && chunk.getConnection() != RowChunk.NO_CONNECTION) {
+                losses.endLoss();
+            }
+        }
+        progress.beginChunk(chunk.getConnection());
         markers.addChunk(chunk).ifPresent(time -> applyMarker(time, chunk));
         Batch rows = chunk.getRows();
         List<Rejection> rejections = new ArrayList<>(chunk.getRejections());
@@ -127,15 +190,17 @@ public final class DisorderFilter {
                 rejections.add(conflict);
             } else if (isTimely) {
                 acceptedRows[acceptedCount++] = row;
-                if (latestTime == Timestamps.BEGINNING && maxDisorderNanos != Timestamps.END) {
-                    precedingRowsEnd = Math.min(precedingRowsEnd, Timestamps.add(time + 1, maxDisorderNanos));
+                if (acceptedCount == 1) {
+                    boundPrecedingRows(preceding -> preceding.addRow(time));
                 }
+                progress.addRow(time, isSuspect(chunk, row, arrivalTimes));
                 earliestTime = Math.min(earliestTime, time);
                 latestTime = Math.max(latestTime, time);
             } else {
                 rejections.add(chunk.createRejection(row, timeColumn, describeLateRow(time)));
             }
         }
+        progress.endChunk(chunk.endsConnection());
         rejections.stream().sorted(Comparator.comparingLong(Rejection::line)).forEach(rejectionConsumer);
         return acceptedCount == rows.rowCount() ? rows : rows.gather(acceptedRows, acceptedCount);
     }
@@ -148,7 +213,8 @@ public final class DisorderFilter {
     private String describeLateRow(long time) {
         return time < declaredBoundary
                 ? describeBoundaryViolation(time, declaredBoundary, boundaryOrigin)
-                : "the row is late: " + Timestamps.format(time) + " follows a row at " + Timestamps.format(latestTime)
+                : "the row is late: " + Timestamps.format(time) + " follows a row at "
+                        + Timestamps.format(progress.getConfirmedTime())
                         + ", but --max-disorder is "
                         + Durations.formatDuration(maxDisorderNanos)
                         + "; for input in blocks, raise it to the block length or use --marker";

@@ -31,6 +31,7 @@ final class FollowedFile implements LiveInput, Closeable {
     /** Where the reader has left that file. A later run reports the lines after it again. */
     private @Nullable TextPosition previousEnd;
 
+    private volatile @Nullable GrowingFileStream currentStream;
     private TextPosition reportedEnd = TextPosition.START;
     private @Nullable StateFiles stateFiles;
 
@@ -85,6 +86,12 @@ final class FollowedFile implements LiveInput, Closeable {
     }
 
     @Override
+    public boolean hasPolledSince(long nanos) {
+        GrowingFileStream stream = currentStream;
+        return stream != null && stream.hasReachedEndSince(nanos);
+    }
+
+    @Override
     public boolean mayHaveUnreadBytes() {
         return watcher.hasLaterContent()
                 || watcher.mayHaveMissedFile()
@@ -135,6 +142,7 @@ final class FollowedFile implements LiveInput, Closeable {
             OpenFile file = watcher.getCurrentFile();
             GrowingFileStream stream =
                     new GrowingFileStream(path, file, start, input, context, watcher::hasLaterContent);
+            currentStream = stream;
             try {
                 context.readText(input, stream, start, end -> completePosition(stream.addFingerprint(end)));
             } catch (BreakException _) {

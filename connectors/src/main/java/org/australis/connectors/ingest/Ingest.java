@@ -63,7 +63,7 @@ public final class Ingest implements Closeable {
         if (connectTable().reference()) {
             loadReferenceTable(inputs);
         } else {
-            sendFeed(ReaderFeed.createFactory(options, inputs, null, ReadState.START));
+            sendFeed(ReaderFeed.createFactory(options, inputs, null, null));
         }
     }
 

@@ -124,8 +124,8 @@ final class IngestRun implements AutoCloseable {
 
     /** Like {@link #sendFeed}, from the run's cursor on. */
     void sendLiveInput(LiveInput input) throws InterruptedException {
-        ReadState start = getCursor().state();
-        Input text = input.openInput(start).withNotices(context.messages());
+        InputCursor start = getCursor();
+        Input text = input.openInput(start.state()).withNotices(context.messages());
         sendFeed(ReaderFeed.createFactory(options, List.of(text), input, start));
     }
 
@@ -343,7 +343,8 @@ final class IngestRun implements AutoCloseable {
     private void sendRowsBefore(long boundary, RowFeed feed) {
         progress.requireNoFailure();
         while (sentBoundary < boundary) {
-            RowSorter.Release release = heldRows.releaseRows(boundary, SEGMENT_BYTES, cutter::findRepetitions);
+            long limit = Math.min(boundary, continuity.findLossEdgeAfter(sentBoundary));
+            RowSorter.Release release = heldRows.releaseRows(limit, SEGMENT_BYTES, cutter::findRepetitions);
             SegmentCutter.Step step = cutter.cutStep(release.rows(), release.to());
             if (spool.holdRows(Batch.EMPTY, feed)) {
                 spool.syncCursor();

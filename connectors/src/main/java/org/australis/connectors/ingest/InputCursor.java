@@ -2,6 +2,7 @@ package org.australis.connectors.ingest;
 
 import java.nio.charset.StandardCharsets;
 import org.australis.connectors.ingest.ContinuityOptions.Overlap;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ record InputCursor(
         return newState.equals(state) && input.followsGap() == followsGap && input.getOverlap() == overlap
                 ? this
                 : new InputCursor(key, sequenceNumber + 1, inputId, input.followsGap(), input.getOverlap(), newState);
+    }
+
+    /** Returns a time by which no line of the sequence had arrived, apart from those that its first run has found. */
+    long findStartTime() {
+        return followsGap ? Timestamps.BEGINNING : RunDirectory.parseCreationTime(inputId);
     }
 
     String encodeCursor() {

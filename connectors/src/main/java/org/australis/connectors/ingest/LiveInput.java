@@ -9,11 +9,25 @@ interface LiveInput {
     /** Returns the input from {@code start} on. */
     Input openInput(ReadState start);
 
+    /** Returns whether the source has been asked for its bytes at or after {@code nanos}, a value of {@code System.nanoTime}. */
+    boolean hasPolledSince(long nanos);
+
+    /** Returns whether a connection has delivered nothing since {@code nanos}, when its reader had submitted everything. */
+    default boolean isIdleSince(long connection, long nanos) {
+        return true;
+    }
+
+    default boolean hasConnectionAfter(long connection) {
+        return false;
+    }
+
     /** Returns whether bytes may have arrived that an idle reader has not got, and that the clock must not pass. */
     boolean mayHaveUnreadBytes();
 
     /** Returns the bad rows since the last call that are in no chunk. */
-    List<Rejection> takeLosses();
+    default List<Rejection> takeLosses() {
+        return List.of();
+    }
 
     /** Returns whether the end of {@link #openInput} is that of the producer's output. */
     boolean hasProducerEnded();

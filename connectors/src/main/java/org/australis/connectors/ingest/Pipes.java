@@ -62,10 +62,13 @@ public final class Pipes {
         if (isLinuxPipe(path)) {
             try (LinuxPipe pipe = new LinuxPipe(path)) {
                 transferAllBytes(spool, path != null, () -> {
+                    long startNanos = System.nanoTime();
                     int byteCount = pipe.waitForLines();
                     if (byteCount > 0) {
                         spool.appendBytes(
                                 RowChunk.NO_CONNECTION, (file, offset) -> pipe.moveBytes(file, offset, byteCount));
+                    } else {
+                        spool.recordPoll(startNanos);
                     }
                     return byteCount;
                 });
@@ -75,6 +78,7 @@ public final class Pipes {
         try (InputStream stream = path == null ? standardInput : new FileInputStream(path.toFile())) {
             byte[] buffer = new byte[64 << 10];
             transferAllBytes(spool, path != null, () -> {
+                spool.recordBlockingRead();
                 int byteCount = stream.read(buffer);
                 spool.appendBytes(RowChunk.NO_CONNECTION, buffer, Math.max(byteCount, 0));
                 return byteCount;

@@ -9,13 +9,29 @@ import org.australis.connectors.input.ReadActivity;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** The feed of files or of a {@link LiveInput}. */
 final class ReaderFeed implements RowFeed {
-    /** A reader that stays idle this long has read what had arrived before. It exceeds the poll interval of a followed file. */
+    /** A sender that the agent has blocked continues within this time. */
     private static final long MIN_IDLE_NANOS = 45 * Timestamps.MILLISECOND;
+
+    /**
+     * What held at {@code nanos}. Its times apply once everything that had arrived by then has been read.
+     *
+     * @param clockBoundary that of {@code --max-lag}, or BEGINNING
+     * @param wasDrained whether the parser had consumed every byte that had arrived by the last loss
+     */
+    private record Proposal(
+            long nanos,
+            long clockTime,
+            long clockBoundary,
+            long latestRowTime,
+            long idlePeriod,
+            boolean wasDrained,
+            long chunkCount) {}
 
     private final InputReader reader;
     private final BoundaryOptions options;
@@ -28,9 +44,11 @@ final class ReaderFeed implements RowFeed {
     private ReadState state;
     private long earliestMarker = Timestamps.END;
     private long latestMarker = Timestamps.BEGINNING;
-    private long idlePeriod = ReadActivity.BUSY;
-    private long idleCheckNanos = System.nanoTime();
-    private long clockBoundary = Timestamps.BEGINNING;
+    private @Nullable Proposal proposal;
+    private boolean hasLossSinceProposal;
+
+    /** No unread line had arrived by then. */
+    private long idleTime;
 
     /** The clock applies from then on, so that a sender has time to connect. */
     private final long clockStartNanos;
@@ -41,22 +59,23 @@ final class ReaderFeed implements RowFeed {
             BoundaryOptions options,
             ChunkFilter chunkFilter,
             @Nullable LiveInput liveInput,
-            ReadState start) {
+            @Nullable InputCursor start) {
         this.liveInput = liveInput;
         this.chunkFilter = chunkFilter;
         this.reader = reader;
         this.filter = filter;
         this.options = options;
-        state = start;
+        state = start == null ? ReadState.START : start.state();
+        idleTime = start == null ? Timestamps.END : start.findStartTime();
         if (filter != null) {
-            filter.restoreState(start.times());
+            filter.restoreState(state.times(), state.positions().keySet());
         }
         clockStartNanos = System.nanoTime() + Objects.requireNonNullElse(options.maxLagNanos(), 0L);
     }
 
-    /** {@code inputs} begin at {@code start}. */
+    /** {@code start} is where {@code inputs} begin if they are those of {@code liveInput}, and otherwise null. */
     static RowFeed.Factory createFactory(
-            IngestOptions options, List<Input> inputs, @Nullable LiveInput liveInput, ReadState start) {
+            IngestOptions options, List<Input> inputs, @Nullable LiveInput liveInput, @Nullable InputCursor start) {
         BoundaryOptions boundaries = options.boundaries();
         return (table, layout, streams, chunkFilter) -> {
             DisorderFilter filter = options.mode() == IngestOptions.Mode.FILES
@@ -80,8 +99,9 @@ final class ReaderFeed implements RowFeed {
         if (liveInput != null) {
             liveInput.takeLosses().forEach(rejections);
         }
-        Batch rows = filter.filterRows(chunk, rejections);
-        followClock(filter);
+        hasLossSinceProposal |= chunk.isLoss();
+        Batch rows = filter.filterRows(chunk, _ -> idleTime, rejections);
+        confirmProposal(filter, Math.max(state.connectionCount(), chunk.getConnection()));
         state = state.addChunk(chunk, filter.getState());
         return rows;
     }
@@ -117,6 +137,11 @@ final class ReaderFeed implements RowFeed {
     }
 
     @Override
+    public List<Span> listLostSpans() {
+        return state.times().lostSpans();
+    }
+
+    @Override
     public boolean hasEnded() {
         return reader.hasEnded();
     }
@@ -131,20 +156,52 @@ final class ReaderFeed implements RowFeed {
         reader.close();
     }
 
-    /** The clock never passes a backlog: a reading counts only if no input arrives until the next one. */
-    private void followClock(DisorderFilter target) {
-        long nowNanos = System.nanoTime();
-        if (options.maxLagNanos() != null
-                && nowNanos - idleCheckNanos >= MIN_IDLE_NANOS
-                && nowNanos - clockStartNanos >= 0) {
-            boolean mayHaveUnreadBytes = liveInput != null && liveInput.mayHaveUnreadBytes();
-            long period = reader.getIdlePeriod();
-            if (period != ReadActivity.BUSY && period == idlePeriod && !mayHaveUnreadBytes) {
-                target.advanceClockBoundary(clockBoundary);
-            }
-            idlePeriod = period;
-            clockBoundary = options.computeClockBoundary();
-            idleCheckNanos = System.nanoTime();
+    /**
+     * The only place where the absence of input advances a boundary. It needs a poll of the source after the proposal, so no
+     * delay of the agent counts as idleness. {@code connectionCount} connections have begun.
+     */
+    private void confirmProposal(DisorderFilter target, long connectionCount) {
+        if (reader.hasEnded()) {
+            target.progress.acceptSuspectRows(chunkFilter.readClock());
+            target.progress.endInput();
         }
+        Proposal last = proposal;
+        if (liveInput == null
+                || (last != null
+                        && (System.nanoTime() - last.nanos() < MIN_IDLE_NANOS
+                                || !liveInput.hasPolledSince(last.nanos())
+                                || reader.getTakenCount() < last.chunkCount()))) {
+            return;
+        }
+        boolean isDrained = !liveInput.mayHaveUnreadBytes();
+        long idlePeriod = reader.getIdlePeriod();
+        if (last != null) {
+            target.progress.endInterval(
+                    last.latestRowTime(),
+                    connection -> liveInput.isIdleSince(connection, last.nanos()),
+                    liveInput.hasConnectionAfter(connectionCount));
+            if (isDrained && idlePeriod != ReadActivity.BUSY && idlePeriod == last.idlePeriod()) {
+                idleTime = last.clockTime();
+                target.progress.acceptSuspectRows(idleTime);
+                if (last.clockBoundary() != Timestamps.BEGINNING) {
+                    target.advanceClockBoundary(last.clockBoundary());
+                }
+            }
+            if (last.wasDrained() && !hasLossSinceProposal) {
+                target.losses.endLoss();
+            }
+        }
+        long clockBoundary =
+                System.nanoTime() - clockStartNanos >= 0 ? options.computeClockBoundary() : Timestamps.BEGINNING;
+        long clockTime = chunkFilter.readClock();
+        proposal = new Proposal(
+                System.nanoTime(),
+                clockTime,
+                clockBoundary,
+                target.progress.getLatestTime(),
+                idlePeriod,
+                isDrained && last != null && !hasLossSinceProposal,
+                reader.getSubmittedCount());
+        hasLossSinceProposal = false;
     }
 }

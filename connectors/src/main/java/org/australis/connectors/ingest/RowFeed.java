@@ -1,11 +1,13 @@
 package org.australis.connectors.ingest;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are ready to be sorted, and the boundary that they have reached. One thread may call it. */
@@ -34,6 +36,11 @@ public interface RowFeed extends AutoCloseable {
 
     /** Like {@link DisorderFilter#getStartBoundary}. */
     long getStartBoundary();
+
+    /** Returns the spans, in order, in which the feed has seen that rows may be missing. None begins before an earlier boundary. */
+    default List<Span> listLostSpans() {
+        return List.of();
+    }
 
     /** Returns false if an early row does not show that the feed has all later ones, as for partitions that begin at unrelated offsets. */
     default boolean mayRepeatInput() {

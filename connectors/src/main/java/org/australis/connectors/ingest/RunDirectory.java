@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
 import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,13 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
                 "%013d-%08x",
                 System.currentTimeMillis(),
                 ThreadLocalRandom.current().nextInt());
+    }
+
+    /** Returns when {@link #createUniqueName} has returned {@code name}, or BEGINNING for any other text. */
+    static long parseCreationTime(String name) {
+        return name.matches("[0-8]\\d{12}-\\p{XDigit}{8}")
+                ? Long.parseLong(name.substring(0, 13)) * Timestamps.MILLISECOND
+                : Timestamps.BEGINNING;
     }
 
     /** Returns the directories of running and ended runs, oldest first. */

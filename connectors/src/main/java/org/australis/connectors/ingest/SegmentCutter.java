@@ -142,6 +142,7 @@ final class SegmentCutter {
 
     /** Returns the step to the boundary {@code to}, given all remaining rows before it. */
     Step cutStep(Batch rows, long to) {
+        listCursors().forEach(cursor -> cursor.applyLoss(to));
         boolean sendsAllRows = isExtending();
         Map<GroupKey, Group> groups = new LinkedHashMap<>();
         Map<Gap, List<String>> streamsByGap = new LinkedHashMap<>();

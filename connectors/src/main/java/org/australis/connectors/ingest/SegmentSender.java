@@ -57,6 +57,10 @@ final class SegmentSender {
     void storeOmissions(SegmentCutter.Step step) {
         step.omittedRows().forEach(this::storeOmittedRows);
         if (!step.streamsByGap().isEmpty()) {
+            // A later run ignores the held rows before the end of a gap, so the earlier segments must be durable.
+            if (options.writesSpool()) {
+                source.sync();
+            }
             step.streamsByGap().forEach(this::applyGapPolicy);
             progress.retryWrite(acknowledged::storeBoundary);
         }

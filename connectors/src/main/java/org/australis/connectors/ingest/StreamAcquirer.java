@@ -30,6 +30,7 @@ final class StreamAcquirer implements ChunkFilter {
     private final IngestContext context;
     private final IngestTarget target;
     private final IngestOptions options;
+    private final ClockSkew skew;
     private final SpoolRecovery recovery;
     private final ForeignStreams foreignStreams;
     private final SegmentCutter cutter;
@@ -63,6 +64,7 @@ final class StreamAcquirer implements ChunkFilter {
         this.continuity = continuity;
         this.captureRecovery = captureRecovery;
         target = context.target();
+        skew = ClockSkew.fromTable(target.getTable());
         foreignStreams = new ForeignStreams(context.locks(), recovery.boundaryFile, context.messages());
     }
 
@@ -103,12 +105,21 @@ final class StreamAcquirer implements ChunkFilter {
     /** Rejects the rows and markers beyond {@code max_clock_skew}, since the cluster would refuse their whole segment. */
     @Override
     public RowChunk filterChunk(RowChunk chunk) {
-        long clockTime = target.readLatestClock();
-        ClockSkew skew = ClockSkew.fromTable(target.getTable());
+        long clockTime = readClock();
         long maxTime = skew.computeLimit(clockTime) - (chunk.getMarker().isPresent() ? 0 : 1);
         return chunk.rejectRows(
                 getColumnName(target.getTable().timeColumn()),
                 row -> chunk.getTime(row) > maxTime ? skew.describeExcess(chunk.getTime(row), clockTime) : null);
+    }
+
+    @Override
+    public long readClock() {
+        return target.readLatestClock();
+    }
+
+    @Override
+    public long computeTimeLimit(long clockTime) {
+        return skew.computeLimit(clockTime);
     }
 
     @Override

@@ -28,10 +28,14 @@ final class StreamCursor {
     /** The time from which the stream is extended. It is after the boundary of {@link #resumePoint} if there is a gap. */
     private long extendedFrom = Timestamps.END;
 
+    /** Where the last gap begins, if there is one: the boundary of {@link #resumePoint}, or the start of a later loss. */
+    private long gapStart;
+
     StreamCursor(StreamDescription stream, ResumePoint resumePoint, Continuity continuity) {
         this.stream = stream;
         this.resumePoint = resumePoint;
         this.continuity = continuity;
+        gapStart = resumePoint.boundary();
         emptySpans = resumePoint.history().collectEmptySpans();
         emptySpans.remove(resumePoint.boundary(), Timestamps.END);
         SpanSet presentSpans = resumePoint.presentSpans();
@@ -60,14 +64,14 @@ final class StreamCursor {
     @Nullable
     Span findGap() {
         long end = Math.min(boundary, extendedFrom);
-        if (end <= resumePoint.boundary()) {
+        if (end <= gapStart) {
             return null;
         }
         List<Span> holes = listMissingSpans();
         boolean extendsHole = !holes.isEmpty()
-                && holes.getLast().to() == resumePoint.boundary()
+                && holes.getLast().to() == gapStart
                 && resumePoint.status().restoreTime() <= holes.getLast().from();
-        return new Span(extendsHole ? holes.getLast().from() : resumePoint.boundary(), end);
+        return new Span(extendsHole ? holes.getLast().from() : gapStart, end);
     }
 
     boolean isSent(long time) {
@@ -84,6 +88,16 @@ final class StreamCursor {
     /** Sends the present spans from {@code time} on again, so that the cluster compares them. */
     void repeatFrom(long time) {
         repeatedFrom = Math.min(repeatedFrom, time);
+    }
+
+    /** Begins another gap if the step to {@code to} is in a span whose rows the input has lost. */
+    void applyLoss(long to) {
+        if (isExtending() && boundary < to && continuity.skipLostSpan(boundary) > boundary) {
+            gapStart = boundary;
+            extendedFrom = Timestamps.END;
+            unknownSpans.clear();
+            unknownSpans.add(new Span(boundary, Timestamps.END));
+        }
     }
 
     /** Returns the spans that take the stream to {@code to}. */
@@ -116,15 +130,17 @@ final class StreamCursor {
 
     private void addCoveredPart(Span span, long from, long to) {
         long previousTime = Timestamps.subtract(span.from(), 1);
-        long coveredFrom = continuity.findCoveredFrom(
-                resumePoint, span.from(), resumePoint.isPresent(previousTime) || isSent(previousTime));
-        coveredFrom =
-                Math.max(Math.max(coveredFrom, continuity.getAvailableFrom(resumePoint)), Math.max(span.from(), from));
+        long provenFrom = span.from() > resumePoint.boundary()
+                ? span.from()
+                : continuity.findCoveredFrom(
+                        resumePoint, span.from(), resumePoint.isPresent(previousTime) || isSent(previousTime));
+        provenFrom = Math.max(Math.max(provenFrom, continuity.getAvailableFrom(resumePoint)), span.from());
+        long coveredFrom = continuity.skipLostSpan(Math.max(provenFrom, from));
         boolean isHole = span.from() < resumePoint.boundary();
         sentSpans.add(coveredFrom, isHole ? Math.min(Math.min(span.to(), to), continuity.getFillEnd()) : to);
         if (!isHole) {
             extendedFrom = coveredFrom;
-            if (coveredFrom > span.from()) {
+            if (provenFrom > span.from()) {
                 continuity.recordGap(resumePoint);
             }
         }

@@ -11,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -30,6 +31,8 @@ public final class InputReader implements AutoCloseable {
 
     private final ReadActivity activity = new ReadActivity();
     private final Thread thread;
+    private final AtomicLong submittedCount = new AtomicLong();
+    private long takenCount;
     private boolean ended;
 
     /** Starts reading. {@code assigners} returns the assigner for the input with a given index. */
@@ -49,6 +52,7 @@ public final class InputReader implements AutoCloseable {
         if (next == null) {
             return null;
         }
+        takenCount++;
         try {
             Optional<RowChunk> chunk = next.join();
             ended = chunk.isEmpty();
@@ -62,6 +66,15 @@ public final class InputReader implements AutoCloseable {
     public long getIdlePeriod() {
         long period = activity.getIdlePeriod();
         return chunks.isEmpty() ? period : ReadActivity.BUSY;
+    }
+
+    /** The chunks that are submitted by now have been returned once {@link #getTakenCount} has reached the result. */
+    public long getSubmittedCount() {
+        return submittedCount.get();
+    }
+
+    public long getTakenCount() {
+        return takenCount;
     }
 
     public boolean hasEnded() {
@@ -115,6 +128,7 @@ public final class InputReader implements AutoCloseable {
 
     /** Returns false if the reader is closed. */
     private boolean enqueueChunk(CompletableFuture<Optional<RowChunk>> chunk) {
+        submittedCount.incrementAndGet();
         try {
             chunks.put(chunk);
             return true;

@@ -16,12 +16,14 @@ import org.australis.engine.Projection;
 import org.australis.sql.syntax.SqlText;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the end-of-block markers of one input, and computes their boundaries. Thread-safe. */
+/** Recognizes the end-of-block markers and the reports of a loss in one input, and converts them. Thread-safe. */
 final class MarkerConverter {
     /** The text of a marker without the punctuation of a CSV row or JSON object around it. */
     private static final Pattern ARGUMENT = Pattern.compile("[^\\s\",;:=|}](?:.*[^\\s\",;|}])?", Pattern.DOTALL);
 
     private static final Schema SCHEMA = TextExpressions.createSchema(List.of("marker", TextExpressions.FILENAME));
+
+    private static final byte[] LOSS_PREFIX_BYTES = Input.LOSS_PREFIX.getBytes(StandardCharsets.UTF_8);
 
     private final Input input;
     private final String prefix;
@@ -50,15 +52,19 @@ final class MarkerConverter {
 
     /** Returns whether the line {@code bytes[from..to)} is a marker. */
     boolean isMarker(byte[] bytes, int from, int to) {
-        int length = prefixBytes.length;
-        return length > 0 && to - from >= length && Arrays.equals(bytes, from, from + length, prefixBytes, 0, length);
+        return startsWith(bytes, from, to, prefixBytes)
+                || (input.framing() == Input.Framing.SOCKET && startsWith(bytes, from, to, LOSS_PREFIX_BYTES));
     }
 
     boolean isMarker(TextRecord line) {
-        return !prefix.isEmpty() && line.text().startsWith(prefix);
+        return (!prefix.isEmpty() && line.text().startsWith(prefix)) || isLossReport(line);
     }
 
     RowChunk convertMarker(TextRecord line) {
+        if (isLossReport(line)) {
+            String cause = line.text().substring(Input.LOSS_PREFIX.length());
+            return RowChunk.createLoss(new Rejection(input.name(), line.lineNumber(), null, cause, ""));
+        }
         Matcher argument = ARGUMENT.matcher(line.text());
         try {
             return RowChunk.createMarker(
@@ -70,6 +76,15 @@ final class MarkerConverter {
             return RowChunk.createRejected(
                     List.of(new Rejection(input.name(), line.lineNumber(), null, cause, line.text())));
         }
+    }
+
+    private boolean isLossReport(TextRecord line) {
+        return input.framing() == Input.Framing.SOCKET && line.text().startsWith(Input.LOSS_PREFIX);
+    }
+
+    private static boolean startsWith(byte[] bytes, int from, int to, byte[] start) {
+        int length = start.length;
+        return length > 0 && to - from >= length && Arrays.equals(bytes, from, from + length, start, 0, length);
     }
 
     private long computeBoundary(String argument) {

@@ -25,13 +25,14 @@ public final class RowChunk {
     private final List<TextRecord> rowRecords;
     private final List<Rejection> rejections;
     private final OptionalLong marker;
+    private final boolean isLoss;
     private final long connection;
     private final boolean endsConnection;
 
     private final @Nullable TextPosition endPosition;
 
     RowChunk(String inputName, Batch rows, List<TextRecord> rowRecords, List<Rejection> rejections) {
-        this(inputName, rows, rowRecords, rejections, OptionalLong.empty(), NO_CONNECTION, false, null);
+        this(inputName, rows, rowRecords, rejections, OptionalLong.empty(), false, NO_CONNECTION, false, null);
     }
 
     private RowChunk(
@@ -40,6 +41,7 @@ public final class RowChunk {
             List<TextRecord> rowRecords,
             List<Rejection> rejections,
             OptionalLong marker,
+            boolean isLoss,
             long connection,
             boolean endsConnection,
             @Nullable TextPosition endPosition) {
@@ -47,6 +49,7 @@ public final class RowChunk {
         this.connection = connection;
         this.endsConnection = endsConnection;
         this.marker = marker;
+        this.isLoss = isLoss;
         this.inputName = inputName;
         this.rows = rows;
         this.rowRecords = rowRecords;
@@ -55,7 +58,20 @@ public final class RowChunk {
 
     static RowChunk createMarker(TextRecord line, long boundary) {
         return new RowChunk(
-                "marker", Batch.EMPTY, List.of(line), List.of(), OptionalLong.of(boundary), NO_CONNECTION, false, null);
+                "marker",
+                Batch.EMPTY,
+                List.of(line),
+                List.of(),
+                OptionalLong.of(boundary),
+                false,
+                NO_CONNECTION,
+                false,
+                null);
+    }
+
+    static RowChunk createLoss(Rejection report) {
+        return new RowChunk(
+                "", Batch.EMPTY, List.of(), List.of(report), OptionalLong.empty(), true, NO_CONNECTION, false, null);
     }
 
     public static RowChunk createRejected(List<Rejection> rejections) {
@@ -69,11 +85,12 @@ public final class RowChunk {
 
     /** Returns the chunk as one of a connection. They are numbered from 1 in the order of their arrival. */
     public RowChunk withConnection(long number, boolean isLast) {
-        return new RowChunk(inputName, rows, rowRecords, rejections, marker, number, isLast, endPosition);
+        return new RowChunk(inputName, rows, rowRecords, rejections, marker, isLoss, number, isLast, endPosition);
     }
 
     public RowChunk withEndPosition(TextPosition position) {
-        return new RowChunk(inputName, rows, rowRecords, rejections, marker, connection, endsConnection, position);
+        return new RowChunk(
+                inputName, rows, rowRecords, rejections, marker, isLoss, connection, endsConnection, position);
     }
 
     /** Returns the position after the last record, or null if no reader can continue there. */
@@ -92,6 +109,11 @@ public final class RowChunk {
     /** Returns the boundary, if this chunk is a marker. */
     public OptionalLong getMarker() {
         return marker;
+    }
+
+    /** Returns whether an unknown number of records is missing at this chunk. */
+    public boolean isLoss() {
+        return isLoss;
     }
 
     public boolean isUntimedMarker() {
@@ -118,6 +140,7 @@ public final class RowChunk {
                     List.of(),
                     List.of(createRejection(0, null, markerCause)),
                     OptionalLong.empty(),
+                    isLoss,
                     connection,
                     endsConnection,
                     endPosition);
@@ -144,6 +167,7 @@ public final class RowChunk {
                         .sorted(Comparator.comparingLong(Rejection::line))
                         .toList(),
                 marker,
+                isLoss,
                 connection,
                 endsConnection,
                 endPosition);

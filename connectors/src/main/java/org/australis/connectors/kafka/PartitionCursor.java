@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.input.Rejection;
@@ -47,8 +48,7 @@ final class PartitionCursor {
         futureRecords = new FutureRecords(start.futureRanges());
         acknowledgedPosition = start.position();
         offset = acknowledgedPosition.offset();
-        filter.restoreLatestTime(acknowledgedPosition.latestTime());
-        filter.advanceBoundary(acknowledgedPosition.boundary(), RESTORED_ORIGIN);
+        filter.restoreTimes(acknowledgedPosition.latestTime(), acknowledgedPosition.boundary());
     }
 
     /** Returns the offset up to which an earlier run has read. No chunk may span it. */
@@ -120,14 +120,15 @@ final class PartitionCursor {
         filter.advanceClockBoundary(appliedClockBoundaries.getLast().time());
     }
 
-    /** Returns the unacknowledged rows of the chunk that ends before {@code nextOffset}. */
-    Batch acceptChunk(RowChunk chunk, long nextOffset, Consumer<Rejection> rejections) {
+    /** Returns the unacknowledged rows of the chunk that ends before {@code nextOffset}. {@code recordTimes} maps its offsets to their timestamps. */
+    Batch acceptChunk(RowChunk chunk, long nextOffset, LongUnaryOperator recordTimes, Consumer<Rejection> rejections) {
         if (offset >= start.readOffset()) {
             filter.advanceBoundary(start.acknowledgedTime(), RESTORED_ORIGIN);
         }
         Set<Long> rejectedOffsets = new HashSet<>();
         Batch rows = filter.filterRows(
                 offset < start.readOffset() ? futureRecords.rejectEarlierRecords(chunk) : chunk,
+                recordOffset -> findArrivalTime(recordTimes.applyAsLong(recordOffset)),
                 rejections.andThen(rejection -> rejectedOffsets.add(rejection.line())));
         hasRejectedSinceClockBoundary |= !rejectedOffsets.isEmpty();
         hasNewFutureRecord = futureRecords.addRejections(
@@ -166,5 +167,10 @@ final class PartitionCursor {
                         .toList(),
                 futureRecords.trimRanges(acknowledgedPosition.offset()),
                 start.originOffset());
+    }
+
+    /** A producer may set any timestamp, so one that is not after the boundary is ignored. */
+    private long findArrivalTime(long recordTime) {
+        return getBoundary() != Timestamps.BEGINNING && recordTime > getBoundary() ? recordTime : Timestamps.END;
     }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.australis.connectors.input.MessageConverter;
@@ -16,6 +17,7 @@ import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.kafka.PartitionCheckpoint.ClockBoundary;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 
 /** Cuts the fetched records of one partition into chunks, and converts them in the background. */
 final class PartitionReader {
@@ -34,10 +36,11 @@ final class PartitionReader {
     record PendingChunk(
             PartitionCursor cursor,
             CompletableFuture<RowChunk> conversion,
+            LongUnaryOperator recordTimes,
             long nextOffset,
             boolean appliesClockBoundary) {
         Batch takeRows(Consumer<Rejection> rejections) {
-            Batch rows = cursor.acceptChunk(conversion.join(), nextOffset, rejections);
+            Batch rows = cursor.acceptChunk(conversion.join(), nextOffset, recordTimes, rejections);
             if (appliesClockBoundary) {
                 cursor.applyClockBoundary();
             }
@@ -63,6 +66,7 @@ final class PartitionReader {
     }
 
     void submitRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+        LongUnaryOperator recordTimes = offset -> findRecordTime(records, offset);
         List<byte[]> values = new ArrayList<>(records.size());
         LongArrayList offsets = new LongArrayList(records.size());
         for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -74,16 +78,16 @@ final class PartitionReader {
             if (isMarker
                     || isClockBoundaryDue(record.offset())
                     || (submittedOffset < cursor.getReplayEnd() && record.offset() >= cursor.getReplayEnd())) {
-                submitValues(values, offsets);
+                submitValues(values, offsets, recordTimes);
                 submitPosition(record.offset());
             }
             values.add(value);
             offsets.add(record.offset());
             if (isMarker) {
-                submitValues(values, offsets);
+                submitValues(values, offsets, recordTimes);
             }
         }
-        submitValues(values, offsets);
+        submitValues(values, offsets, recordTimes);
     }
 
     /**
@@ -104,7 +108,8 @@ final class PartitionReader {
                 clockBoundaries.removeFirst();
             }
             submittedOffset = nextOffset;
-            chunks.add(new PendingChunk(cursor, CompletableFuture.completedFuture(RowChunk.EMPTY), nextOffset, isDue));
+            chunks.add(new PendingChunk(
+                    cursor, CompletableFuture.completedFuture(RowChunk.EMPTY), _ -> Timestamps.END, nextOffset, isDue));
         }
     }
 
@@ -112,11 +117,21 @@ final class PartitionReader {
         return !clockBoundaries.isEmpty() && clockBoundaries.getFirst().offset() <= offset;
     }
 
-    private void submitValues(List<byte[]> values, LongArrayList offsets) {
+    private static long findRecordTime(List<ConsumerRecord<byte[], byte[]>> records, long offset) {
+        return records.stream()
+                .filter(record -> record.offset() == offset)
+                .mapToLong(record -> Math.clamp(record.timestamp(), 0, Timestamps.END / Timestamps.MILLISECOND)
+                        * Timestamps.MILLISECOND)
+                .findFirst()
+                .orElse(Timestamps.END);
+    }
+
+    private void submitValues(List<byte[]> values, LongArrayList offsets, LongUnaryOperator recordTimes) {
         if (!values.isEmpty()) {
             submittedOffset = offsets.topLong() + 1;
             Supplier<RowChunk> task = converter.prepareConversion(List.copyOf(values), offsets.toLongArray());
-            chunks.add(new PendingChunk(cursor, CompletableFuture.supplyAsync(task), submittedOffset, false));
+            chunks.add(
+                    new PendingChunk(cursor, CompletableFuture.supplyAsync(task), recordTimes, submittedOffset, false));
             values.clear();
             offsets.clear();
         }

@@ -1,17 +1,30 @@
 package org.australis.connectors.listen;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import org.australis.connectors.input.Input;
 
 /** Stores what a listener receives. Thread-safe. */
 public interface ByteSink {
+    boolean isFull();
+
     /** Begins a connection, and returns its number. Bytes outside connections have {@code RowChunk.NO_CONNECTION}. */
     long openConnection() throws IOException;
+
+    /** Returns whether {@link #appendBytes} does not have to wait for the reader. */
+    boolean canAppendBytes(long connection);
 
     /** Stores {@code bytes[0..length)}. It blocks while the sink is full, and fails once the sink is closed. */
     void appendBytes(long connection, byte[] bytes, int length) throws IOException;
 
     void endConnection(long connection);
 
-    /** Reports input that was sent but not received, as one bad row. */
-    void reportLoss(String cause);
+    /** Declares that every sender whose input was waiting at {@code startNanos} has had bytes appended since, or has no more. */
+    void recordPoll(long startNanos);
+
+    /** Stores, after the bytes of {@code connection}, that input was sent but not received. That is one bad row and a gap. */
+    default void reportLoss(long connection, String cause) throws IOException {
+        byte[] text = (Input.WRITER_END + Input.LOSS_PREFIX + cause + "\n").getBytes(StandardCharsets.UTF_8);
+        appendBytes(connection, text, text.length);
+    }
 }

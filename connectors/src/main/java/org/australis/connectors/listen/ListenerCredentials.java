@@ -4,9 +4,9 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Path;
-import javax.net.ssl.SSLServerSocket;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import org.australis.core.AustralisException;
 import org.australis.runtime.security.SecretFiles;
 
@@ -22,8 +22,8 @@ public record ListenerCredentials(Path certificate, Path key, Path authority) {
      */
     private static final int SESSION_TIMEOUT_SECONDS = 8 * 24 * 3600;
 
-    /** Returns an unbound socket that requires TLS 1.3 and a trusted certificate from each sender. */
-    ServerSocket createServerSocket() throws IOException {
+    /** Its engines require TLS 1.3 and a trusted certificate from each sender. */
+    Supplier<SSLEngine> createEngineFactory() throws IOException {
         String _ = SecretFiles.readOwnerOnlySecret(key);
         try {
             JdkSslContext context = (JdkSslContext) SslContextBuilder.forServer(certificate.toFile(), key.toFile())
@@ -31,11 +31,13 @@ public record ListenerCredentials(Path certificate, Path key, Path authority) {
                     .sslProvider(SslProvider.JDK)
                     .build();
             context.sessionContext().setSessionTimeout(SESSION_TIMEOUT_SECONDS);
-            SSLServerSocket socket =
-                    (SSLServerSocket) context.context().getServerSocketFactory().createServerSocket();
-            socket.setEnabledProtocols(new String[] {"TLSv1.3"});
-            socket.setNeedClientAuth(true);
-            return socket;
+            return () -> {
+                SSLEngine engine = context.context().createSSLEngine();
+                engine.setUseClientMode(false);
+                engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+                engine.setNeedClientAuth(true);
+                return engine;
+            };
         } catch (IllegalArgumentException exception) {
             throw new AustralisException(
                     AustralisException.Code.INVALID, String.valueOf(exception.getMessage()), exception);

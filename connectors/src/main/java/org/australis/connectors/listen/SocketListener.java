@@ -3,13 +3,15 @@ package org.australis.connectors.listen;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
 /** A bound socket. */
 public sealed interface SocketListener extends Closeable permits ConnectionListener, UdpListener {
+    /** How long a listener waits for input before it records an empty poll. */
+    long POLL_INTERVAL_MILLIS = 10;
+
     /** Binds {@code address}. {@code credentials} is non-null exactly for TLS. */
     static SocketListener bindAddress(
             ListenAddress address, @Nullable ListenerCredentials credentials, Consumer<String> messages) {
@@ -24,7 +26,8 @@ public sealed interface SocketListener extends Closeable permits ConnectionListe
                 case TCP, TLS ->
                     new TcpListener(
                             address,
-                            credentials == null ? new ServerSocket() : credentials.createServerSocket(),
+                            credentials == null ? null : credentials.createEngineFactory(),
+                            TcpListener.bindServer(address),
                             messages);
             };
         } catch (IOException exception) {

@@ -1,26 +1,43 @@
 package org.australis.connectors.listen;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLSocket;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
 /** A TCP port, with or without TLS. */
 final class TcpListener extends ConnectionListener {
-    private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
     private static final int KEEPALIVE_SECONDS = 2;
 
-    private final ServerSocket server;
+    private final @Nullable Supplier<SSLEngine> engines;
     private final String url;
 
-    TcpListener(ListenAddress address, ServerSocket server, Consumer<String> messages) throws IOException {
-        super(messages);
-        this.server = server;
-        server.bind(address.socketAddress(), BACKLOG);
-        url = address.formatUrl(server.getLocalSocketAddress());
+    /** {@code engines} is null without TLS. */
+    TcpListener(
+            ListenAddress address,
+            @Nullable Supplier<SSLEngine> engines,
+            ServerSocketChannel server,
+            Consumer<String> messages)
+            throws IOException {
+        super(server, messages);
+        this.engines = engines;
+        url = address.formatUrl(server.getLocalAddress());
+    }
+
+    /** Returns a bound channel. */
+    static ServerSocketChannel bindServer(ListenAddress address) throws IOException {
+        ServerSocketChannel server = ServerSocketChannel.open();
+        try {
+            return server.bind(address.socketAddress(), BACKLOG);
+        } catch (IOException exception) {
+            server.close();
+            throw exception;
+        }
     }
 
     @Override
@@ -29,31 +46,16 @@ final class TcpListener extends ConnectionListener {
     }
 
     @Override
-    InputStream acceptConnection() throws IOException {
-        while (true) {
-            Socket socket = server.accept();
-            try {
-                if (socket instanceof SSLSocket tlsSocket) {
-                    // Keepalive probes end the connection of a remote sender that has lost power.
-                    socket.setKeepAlive(true);
-                    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
-                    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
-                    socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
-                    tlsSocket.startHandshake();
-                    socket.setSoTimeout(0);
-                }
-                return socket.getInputStream();
-            } catch (IOException exception) {
-                messages.accept(
-                        "refused connection from " + socket.getInetAddress().getHostAddress() + ":" + socket.getPort()
-                                + ": " + exception.getMessage());
-                socket.close();
-            }
+    @Nullable
+    TlsSession prepareConnection(SocketChannel channel) throws IOException {
+        if (engines == null) {
+            return null;
         }
-    }
-
-    @Override
-    void closeServer() throws IOException {
-        server.close();
+        // Keepalive probes end the connection of a remote sender that has lost power.
+        channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true)
+                .setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+                .setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS)
+                .setOption(StandardSocketOptions.TCP_NODELAY, true);
+        return new TlsSession(channel, engines.get());
     }
 }

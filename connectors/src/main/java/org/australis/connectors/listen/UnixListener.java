@@ -1,12 +1,10 @@
 package org.australis.connectors.listen;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.BindException;
 import java.net.ConnectException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
-import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -16,20 +14,23 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.australis.runtime.Directories;
+import org.jspecify.annotations.Nullable;
 
 /** A Unix socket that has mode 600 from the moment that its path exists. */
 final class UnixListener extends ConnectionListener {
     private static final int FILE_TYPE_MASK = 0xF000;
     private static final int SOCKET_FILE_TYPE = 0xC000;
 
-    private final ServerSocketChannel server;
     private final Path path;
     private final String url;
 
     UnixListener(ListenAddress address, Consumer<String> messages) throws IOException {
-        super(messages);
+        super(bindServer(((UnixDomainSocketAddress) address.socketAddress()).getPath()), messages);
         path = ((UnixDomainSocketAddress) address.socketAddress()).getPath();
         url = address.formatUrl(address.socketAddress());
+    }
+
+    private static ServerSocketChannel bindServer(Path path) throws IOException {
         deleteStaleSocket(path);
         // A bind applies the umask, so it happens in a private directory. Its name is short, since an address has about
         // 100 bytes.
@@ -37,12 +38,13 @@ final class UnixListener extends ConnectionListener {
                 path.resolveSibling(
                         "." + Integer.toHexString(ThreadLocalRandom.current().nextInt())),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+        ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         try {
             Path boundPath = directory.resolve("s");
             server.bind(UnixDomainSocketAddress.of(boundPath), BACKLOG);
             Files.setPosixFilePermissions(boundPath, PosixFilePermissions.fromString("rw-------"));
             Files.createLink(path, boundPath);
+            return server;
         } catch (IOException exception) {
             server.close();
             throw exception;
@@ -57,14 +59,17 @@ final class UnixListener extends ConnectionListener {
     }
 
     @Override
-    InputStream acceptConnection() throws IOException {
-        return Channels.newInputStream(server.accept());
+    @Nullable
+    TlsSession prepareConnection(SocketChannel channel) {
+        return null;
     }
 
     @Override
-    void closeServer() throws IOException {
-        try (server) {
+    public void close() throws IOException {
+        try {
             Files.deleteIfExists(path);
+        } finally {
+            super.close();
         }
     }
 

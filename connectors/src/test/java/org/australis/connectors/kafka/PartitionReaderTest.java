@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -18,11 +19,16 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.australis.connectors.ingest.BoundaryOptions;
+import org.australis.connectors.ingest.ChunkFilter;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.MessageConverter;
+import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
+import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.statement.Statement;
@@ -40,6 +46,52 @@ class PartitionReaderTest {
 
     /** The row numbers that a run has accepted, with their times, and the checkpoint of its last acknowledgement. */
     private record Run(Map<Integer, Long> timesByRow, PartitionCheckpoint checkpoint) {}
+
+    @Test
+    void aRowThatWasBeyondTheClockSkewAtItsRecordTimeAdvancesNoBoundary() {
+        ChunkFilter skewFilter = new ChunkFilter() {
+            @Override
+            public RowChunk filterChunk(RowChunk chunk) {
+                return chunk;
+            }
+
+            @Override
+            public long computeTimeLimit(long clockTime) {
+                return ClockSkew.DEFAULT.computeLimit(clockTime);
+            }
+        };
+        PartitionCursor cursor = new PartitionCursor(
+                new BoundaryOptions(Timestamps.SECOND, null, 1).createFilter(TABLE, LAYOUT, skewFilter),
+                PartitionCheckpoint.createAt(0));
+        Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
+        PartitionReader reader = new PartitionReader(
+                cursor,
+                MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
+                        .apply(0),
+                Long.MAX_VALUE,
+                chunks);
+        // Each pair has the seconds of the record and of its row.
+        long[][] seconds = {{10, 10}, {11, 81}, {12, 12}, {200, 200}};
+        List<Long> boundaries = new ArrayList<>();
+        for (long[] pair : seconds) {
+            byte[] value = ("{\"ts\":\"" + Instant.ofEpochSecond(pair[1]) + "\"}").getBytes(StandardCharsets.UTF_8);
+            reader.submitRecords(List.of(new ConsumerRecord<>(
+                    "t",
+                    0,
+                    boundaries.size(),
+                    1000 * pair[0],
+                    TimestampType.CREATE_TIME,
+                    0,
+                    value.length,
+                    new byte[0],
+                    value,
+                    new RecordHeaders(),
+                    Optional.empty())));
+            assertThat(chunks.remove().takeRows(_ -> {}).rowCount()).isOne();
+            boundaries.add(cursor.getBoundary() / Timestamps.SECOND);
+        }
+        assertThat(boundaries).containsExactly(9L, 9L, 11L, 199L);
+    }
 
     @Test
     void everyRowIsAcknowledgedOnceOrRejectedAsInARunWithoutCrashes() {

@@ -51,6 +51,19 @@ class UdpListenerTest {
         final AtomicLong lostCount = new AtomicLong();
 
         @Override
+        public boolean isFull() {
+            return false;
+        }
+
+        @Override
+        public boolean canAppendBytes(long connection) {
+            return true;
+        }
+
+        @Override
+        public void recordPoll(long startNanos) {}
+
+        @Override
         public long openConnection() {
             throw new AssertionError("UDP has no connections");
         }
@@ -66,7 +79,7 @@ class UdpListenerTest {
         }
 
         @Override
-        public void reportLoss(String cause) {
+        public void reportLoss(long connection, String cause) {
             lostCount.addAndGet(Long.parseLong(cause.replaceFirst(" datagrams were lost.*", "")));
         }
     }

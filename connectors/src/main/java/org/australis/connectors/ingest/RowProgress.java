@@ -1,0 +1,117 @@
+package org.australis.connectors.ingest;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import org.australis.connectors.input.RowChunk;
+import org.australis.core.time.Timestamps;
+
+/**
+ * Finds the row time that all of an input has reached, from which {@code --max-disorder} counts. The order in which a backlog is
+ * parsed is not that of its arrival, so a row counts for another connection only once that one has been idle.
+ */
+final class RowProgress {
+    /** That many consecutive suspect rows are no fault of a clock. It bounds the rows that are held while a backlog is read. */
+    private static final int MAX_SUSPECT_ROW_COUNT = 10_000;
+
+    private final int senderCount;
+
+    /** The time that each open connection has reached. It is empty with one sender. */
+    private final Map<Long, Long> timesByConnection = new HashMap<>();
+
+    /** The time that the connections have reached whose parsing has not begun. */
+    private long waitingTime = Timestamps.BEGINNING;
+
+    /** The earliest time of those that have ended since the last interval. Their senders may be about to connect again. */
+    private long endedTime = Timestamps.END;
+
+    private long connection = RowChunk.NO_CONNECTION;
+    private long connectionTime = Timestamps.BEGINNING;
+    private long latestTime = Timestamps.BEGINNING;
+    private long confirmedTime = Timestamps.BEGINNING;
+    private long suspectTime = Timestamps.BEGINNING;
+    private int suspectRowCount;
+
+    RowProgress(int senderCount) {
+        this.senderCount = senderCount;
+    }
+
+    long getConfirmedTime() {
+        return confirmedTime;
+    }
+
+    /** Returns the time of the latest row that is not suspect. */
+    long getLatestTime() {
+        return latestTime;
+    }
+
+    /** Continues after an earlier run, whose {@code openConnections} have reached at least its boundary. */
+    void restoreTime(long time, Collection<Long> openConnections) {
+        latestTime = time;
+        confirmedTime = time;
+        openConnections.forEach(this::beginChunk);
+    }
+
+    void beginChunk(long chunkConnection) {
+        connection = senderCount > 1 ? chunkConnection : RowChunk.NO_CONNECTION;
+        if (connection != RowChunk.NO_CONNECTION) {
+            connectionTime = timesByConnection.computeIfAbsent(connection, _ -> Timestamps.BEGINNING);
+        }
+    }
+
+    /** A row is suspect if it may have been beyond {@code max_clock_skew} when it arrived. The next row that is not discounts it. */
+    void addRow(long time, boolean isSuspect) {
+        if (isSuspect && suspectRowCount < MAX_SUSPECT_ROW_COUNT) {
+            suspectRowCount++;
+            suspectTime = Math.max(suspectTime, time);
+            return;
+        }
+        suspectRowCount = 0;
+        suspectTime = Timestamps.BEGINNING;
+        latestTime = Math.max(latestTime, time);
+        connectionTime = Math.max(connectionTime, time);
+        confirmedTime = connection == RowChunk.NO_CONNECTION ? latestTime : confirmedTime;
+    }
+
+    void endChunk(boolean endsConnection) {
+        if (connection == RowChunk.NO_CONNECTION) {
+            return;
+        }
+        timesByConnection.put(connection, connectionTime);
+        confirmSlowestTime();
+        if (endsConnection) {
+            timesByConnection.remove(connection);
+            endedTime = connectionTime == Timestamps.BEGINNING ? endedTime : Math.min(endedTime, connectionTime);
+        }
+    }
+
+    /** Counts the suspect rows that no other has followed, unless they are after {@code maxTime}. */
+    void acceptSuspectRows(long maxTime) {
+        if (suspectRowCount > 0 && suspectTime <= maxTime) {
+            addRow(suspectTime, false);
+        }
+    }
+
+    /** Ends an interval that began when the latest row had {@code time}. {@code isIdle} tells which connections were idle throughout. */
+    void endInterval(long time, LongPredicate isIdle, boolean hasWaitingConnection) {
+        timesByConnection.replaceAll((number, reached) -> isIdle.test(number) ? Math.max(reached, time) : reached);
+        if (!hasWaitingConnection) {
+            waitingTime = Math.max(waitingTime, Math.min(time, endedTime));
+        }
+        endedTime = Timestamps.END;
+        confirmSlowestTime();
+    }
+
+    /** Records that the input has no further row. */
+    void endInput() {
+        confirmedTime = latestTime;
+    }
+
+    /** While every sender's connection is being parsed, a waiting one follows one of those. */
+    private void confirmSlowestTime() {
+        long slowestTime = timesByConnection.values().stream()
+                .reduce(timesByConnection.size() < senderCount ? waitingTime : Timestamps.END, Math::min);
+        confirmedTime = Math.max(confirmedTime, slowestTime);
+    }
+}
