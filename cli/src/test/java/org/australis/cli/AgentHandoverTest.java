@@ -24,6 +24,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class AgentHandoverTest extends SingleNodeFixture {
     @Test
+    void aBadRowWaitsUntilItsFileIsWritable() throws Exception {
+        createTable("unlogged", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startFollowing("unlogged", file, "--on-error=skip")) {
+            Path obstacle = Files.createSymbolicLink(
+                    directory.resolve("spool/unlogged.bad-rows.jsonl"), directory.resolve("absent/file"));
+            appendText(file, formatTime(4) + ",1,x\n" + formatTime(9) + ",1,90\n");
+            assertThat(agent.waitForOutput("error|retrying").group()).isEqualTo("retrying");
+            Files.delete(obstacle);
+            assertThat(readRecordUntil("unlogged", 8)).isEqualTo("1,11,10 1,11,30");
+            assertThat(obstacle).content().hasLineCount(1);
+        }
+    }
+
+    @Test
     void aMissingSpoolStopsItsStreamsUntilItIsBack() throws Exception {
         createTable("unmounted", 1, 2);
         Path spool = directory.resolve("mount");

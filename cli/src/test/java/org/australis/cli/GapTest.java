@@ -177,7 +177,7 @@ class GapTest extends SingleNodeFixture {
         }
     }
 
-    private static void sendText(Path path, String text) throws IOException {
+    static void sendText(Path path, String text) throws IOException {
         try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(path))) {
             channel.write(StandardCharsets.UTF_8.encode(text));
         }

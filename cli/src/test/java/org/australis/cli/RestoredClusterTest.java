@@ -114,7 +114,7 @@ class RestoredClusterTest extends RestoreFixture {
     @Test
     void aMarkerDoesNotDeclareTheLostSpanAfterItEmpty() throws Exception {
         ingestAndRestore("marked");
-        String input = formatRows() + formatMarker(3) + formatTime(6) + ",1,60\n";
+        String input = formatRows() + formatMarker(3) + formatTime(6) + ",1,60\n" + formatMarker(7);
         assertThat(runWithInput(input, "ingest", "marked", "--from=boundary", "--marker=#end", "--stream=1")
                         .assertSuccess()
                         .errors())

@@ -5,8 +5,11 @@ import static org.australis.cli.SpooledRowsTest.startFollowing;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Locale;
 import org.australis.core.time.Span;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.runtime.Directories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +18,48 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A followed file is rotated, truncated or corrected. */
 @Timeout(90)
 class RotationTest extends SingleNodeFixture {
+    @Test
+    void aLongerCopyOfTheFileRepeatsItsRows() throws Exception {
+        createTable("copied", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess _ = startFollowing("copied", file, "--on-error=skip")) {
+            Files.move(writeFile("1,1,10", "3,1,30", "5,1,50", "9,1,90"), file, StandardCopyOption.ATOMIC_MOVE);
+            assertThat(readRecordUntil("copied", 8)).isEqualTo("1,11,10 1,11,30 1,11,50");
+        }
+    }
+
+    @Test
+    void aFileThatHasLostCommittedRowsContinuesAfterAGap() throws Exception {
+        createTable("unsynced", 1);
+        Path file = writeFile("0,1,1", "1,1,10", "3,1,30");
+        startFollowing("unsynced", file).close();
+        Files.writeString(file, formatRows("0,1,1", "5,1,50", "7,1,70", "9,1,90"));
+        try (CommandProcess agent = startCommand("ingest", "unsynced", file, "--follow", "--on-gap=abandon")) {
+            agent.waitForOutput("so that span is abandoned");
+            assertThat(readRecordUntil("unsynced", 8)).isEqualTo("1,11,1 1,11,10 1,11,70");
+        }
+        assertThat(listStatuses("unsynced").getFirst().abandonedSpans())
+                .containsExactly(new Span(
+                        GapTest.createSpan(2, 6).from(),
+                        GapTest.createSpan(2, 6).to() + 1));
+        assertThat(directory.resolve("spool/unsynced.rejected.jsonl")).content().hasLineCount(1);
+    }
+
+    @Test
+    void aNewTableOfTheSameNameReadsTheFileFromItsStart() throws Exception {
+        createTable("renewed", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        startFollowing("renewed", file).close();
+        RestoreFixture.restartWithoutRelease(() ->
+                Directories.deleteRecursively(new ClusterDirectory(directory).getDataDirectory(RestoreFixture.NODE)));
+        createTable("renewed", 1);
+        appendText(file, formatTime(9) + ",1,90\n");
+        try (CommandProcess agent = startCommand("ingest", "renewed", file, "--follow")) {
+            assertThat(agent.waitForOutput("rows read [1-9]").group()).isEqualTo("rows read 3");
+            assertThat(readRecordUntil("renewed", 8)).isEqualTo("1,11,10 1,11,30");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anAgentContinuesThroughARotationWithinABlock(boolean hasNoSpool) throws Exception {

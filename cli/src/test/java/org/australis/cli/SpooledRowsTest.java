@@ -173,7 +173,7 @@ class SpooledRowsTest extends SingleNodeFixture {
     void aStreamContinuesAfterWhatAnotherSourceHasSentSinceTheStart() throws Exception {
         createTable("backfilled", 1, 2);
         Path file = writeFile("1,1,10", "3,1,30");
-        try (CommandProcess agent = startCommand("ingest", "backfilled", file, "--follow")) {
+        try (CommandProcess agent = startCommand("ingest", "backfilled", file, "--follow", "--from=boundary")) {
             agent.waitForOutput("acknowledged 1");
             String segment = "{\"stream\":\"2\",\"from\":null,\"to\":\"%s\",\"rows\":[{\"ts\":\"%s\",\"n\":20}]}"
                     .formatted(formatTime(3), formatTime(2));

@@ -9,6 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
@@ -133,6 +136,21 @@ public final class GrowingFileStream extends InputStream {
         return head.indexOf(lastPosition.formatText()) <= 0
                 ? new TextPosition(0, 0, lastPosition.formatText(), "")
                 : TextPosition.START;
+    }
+
+    /**
+     * Returns whether {@code successor} is a rewritten copy of this file: it begins with the same row, or has two different rows of
+     * this file near its start. One equal row may be a second event with the same values.
+     */
+    public boolean isRepeatedBy(OpenFile successor) throws IOException {
+        List<String> head = file.readLinesBefore(Math.min(offset, OpenFile.LINE_SAMPLE_BYTES));
+        List<String> newHead = successor.readLinesBefore(OpenFile.LINE_SAMPLE_BYTES);
+        int prefixLength = Arrays.mismatch(head.toArray(), newHead.toArray());
+        Set<String> lines = new HashSet<>(head);
+        lines.addAll(file.readLinesBefore(offset));
+        String formatText = lastPosition.formatText();
+        return probe.countRows(prefixLength < 0 ? head : head.subList(0, prefixLength), formatText) > 0
+                || probe.countRows(newHead.stream().filter(lines::remove).toList(), formatText) > 1;
     }
 
     private void requireUnchangedTail() throws IOException {

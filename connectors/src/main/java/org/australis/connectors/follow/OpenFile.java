@@ -3,12 +3,14 @@ package org.australis.connectors.follow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A file that has had a followed path. It stays readable after a rename or a deletion. Thread-safe. */
 public final class OpenFile {
     static final int SAMPLE_BYTES = 4096;
+    static final int LINE_SAMPLE_BYTES = 1 << 20;
     private static final String TIME_SEPARATOR = " bytes at ";
     private static final Pattern START_FINGERPRINT =
             Pattern.compile("\\d+ (?<length>\\d+)" + TIME_SEPARATOR + "-?\\d+ (?<checksum>\\w+)");
@@ -229,7 +232,18 @@ public final class OpenFile {
 
     /** Returns up to {@link #SAMPLE_BYTES} bytes, and fewer if the file ends before {@code offset}. */
     byte[] readBytesBefore(long offset) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(offset, SAMPLE_BYTES));
+        return readBytesBefore(offset, SAMPLE_BYTES);
+    }
+
+    /** Returns the lines of the {@link #LINE_SAMPLE_BYTES} before {@code offset}. The first and the last may be incomplete. */
+    List<String> readLinesBefore(long offset) throws IOException {
+        return new String(readBytesBefore(offset, LINE_SAMPLE_BYTES), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
+    }
+
+    private byte[] readBytesBefore(long offset, int maxLength) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(offset, maxLength));
         for (int count = 0; count >= 0 && bytes.hasRemaining(); ) {
             count = channel.read(bytes, offset - bytes.remaining());
         }

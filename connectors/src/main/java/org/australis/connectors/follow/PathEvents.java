@@ -1,14 +1,12 @@
 package org.australis.connectors.follow;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static org.australis.connectors.input.SystemCalls.linkFunction;
+import static org.australis.connectors.input.SystemCalls.IN_CLOSE_WRITE;
+import static org.australis.connectors.input.SystemCalls.IN_MODIFY;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,8 +19,7 @@ import org.australis.connectors.input.SystemCalls;
  * also queues events while this process is stopped. A {@code WatchService} would deliver them after an unknown delay. Thread-safe.
  */
 public final class PathEvents implements Closeable {
-    private static final int IN_MODIFY = 0x2;
-    private static final int IN_CLOSE_WRITE = 0x8;
+
     private static final int IN_OPEN = 0x20;
     private static final int IN_MOVED_FROM = 0x40;
     private static final int IN_MOVED_TO = 0x80;
@@ -35,9 +32,6 @@ public final class PathEvents implements Closeable {
     private static final int NAME_LENGTH_OFFSET = 12;
     private static final int NAME_OFFSET = 16;
     private static final int MAX_EVENT_BYTES = NAME_OFFSET + 256;
-    private static final MethodHandle INIT = linkFunction("inotify_init1", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-    private static final MethodHandle ADD_WATCH =
-            linkFunction("inotify_add_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
 
     private record Entry(int watch, String name) {}
 
@@ -61,7 +55,7 @@ public final class PathEvents implements Closeable {
     public PathEvents(Path path) throws IOException {
         calls = new SystemCalls("cannot watch the directory of " + path);
         events = calls.arena.allocate(JAVA_INT, 4096);
-        descriptor = calls.callFunction(INIT, SystemCalls.O_NONBLOCK);
+        descriptor = calls.callFunction(SystemCalls.INOTIFY_INIT, SystemCalls.O_NONBLOCK);
         // The kernel merges equal consecutive events, so the removals must separate the creations.
         int nameMask = IN_CREATE | IN_MOVED_TO | IN_DELETE | IN_MOVED_FROM;
         int mask = nameMask | IN_MODIFY | IN_OPEN | IN_CLOSE_WRITE | IN_EXCL_UNLINK;
@@ -70,7 +64,8 @@ public final class PathEvents implements Closeable {
             MemorySegment directory =
                     calls.arena.allocateFrom(directories.getLast().toString());
             entries.add(new Entry(
-                    calls.callFunction(ADD_WATCH, descriptor, directory, mask), String.valueOf(entry.getFileName())));
+                    calls.callFunction(SystemCalls.INOTIFY_ADD_WATCH, descriptor, directory, mask),
+                    String.valueOf(entry.getFileName())));
         }
         directoryTimes = readDirectoryTimes();
     }

@@ -1,14 +1,18 @@
 package org.australis.connectors.follow;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
+import org.australis.connectors.input.ReadActivity;
 import org.australis.connectors.input.TextPosition;
 import org.australis.core.AustralisException;
 
@@ -16,24 +20,32 @@ import org.australis.core.AustralisException;
 record RowProbe(Input input, InputContext context) {
     /** Returns whether a whole, valid row precedes {@code endOffset}. {@code formatText} is as in {@link TextPosition}. */
     boolean hasRowBefore(FileChannel channel, long endOffset, String formatText) {
-        AtomicBoolean hasRow = new AtomicBoolean();
+        AtomicLong rowCount = new AtomicLong();
+        countRows(new PrefixStream(channel, endOffset, () -> rowCount.get() > 0), formatText, rowCount);
+        return rowCount.get() > 0;
+    }
+
+    /** Returns the number of valid rows in {@code lines}. */
+    long countRows(List<String> lines, String formatText) {
+        AtomicLong rowCount = new AtomicLong();
+        byte[] text = (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8);
+        countRows(new ByteArrayInputStream(text), formatText, rowCount);
+        return rowCount.get();
+    }
+
+    private void countRows(InputStream stream, String formatText, AtomicLong rowCount) {
         InputContext probeContext = new InputContext(
                 context.rules(),
-                context.activity(),
-                task -> hasRow.set(hasRow.get() || task.get().getRows().rowCount() > 0));
+                new ReadActivity(),
+                task -> rowCount.addAndGet(task.get().getRows().rowCount()));
         try {
             probeContext.readText(
-                    input,
-                    new PrefixStream(channel, endOffset, hasRow::get),
-                    new TextPosition(0, 0, formatText, ""),
-                    position -> position);
+                    input.withNotices(_ -> {}), stream, new TextPosition(0, 0, formatText, ""), position -> position);
         } catch (AustralisException _) {
-            // The prefix may end before the header or within a record. The reader reports the errors of the whole file.
+            // The text may end before the header or within a record. The reader reports the errors of the whole file.
         } catch (IOException exception) {
-            throw new UncheckedIOException(
-                    "cannot read the first " + endOffset + " bytes of " + input.name(), exception);
+            throw new UncheckedIOException("cannot read the start of " + input.name(), exception);
         }
-        return hasRow.get();
     }
 
     /** Ends at {@code endOffset}, or as soon as {@code isDone}. It leaves the channel open, and its position unchanged. */

@@ -16,11 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record BoundaryOptions(
         @Nullable Long maxDisorderNanos, @Nullable Long maxLagNanos, int senderCount) {
-    public DisorderFilter createFilter(TableDefinition table, InputLayout layout, ChunkFilter chunkFilter) {
+    /** Returns {@code Timestamps.END} if rows do not advance the boundary. */
+    long findMaxDisorder(InputLayout layout) {
         long defaultNanos =
                 maxLagNanos != null ? maxLagNanos : layout.marker() != null ? Timestamps.END : Timestamps.SECOND;
-        long limitNanos = Objects.requireNonNullElse(maxDisorderNanos, defaultNanos);
-        return new DisorderFilter(table, limitNanos, maxLagNanos == null ? 0 : maxLagNanos, senderCount, chunkFilter);
+        return Objects.requireNonNullElse(maxDisorderNanos, defaultNanos);
+    }
+
+    public DisorderFilter createFilter(TableDefinition table, InputLayout layout, ChunkFilter chunkFilter) {
+        return new DisorderFilter(
+                table, findMaxDisorder(layout), maxLagNanos == null ? 0 : maxLagNanos, senderCount, chunkFilter);
     }
 
     /** Returns the boundary that holds once everything that has arrived by now is read. */

@@ -1,7 +1,9 @@
 package org.australis.connectors.ingest;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.australis.connectors.ingest.ContinuityOptions.Overlap;
 import org.australis.connectors.ingest.IngestOptions.Mode;
@@ -16,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Continuity {
     private final Mode mode;
     private final ContinuityOptions options;
+    private final long maxDisorderNanos;
+
+    /** Where the rows of the earlier inputs of the run's streams begin. */
+    private final Set<Long> earlierInputStarts = new HashSet<>();
 
     /** Earlier runs of this input have consumed rows before this time, so this run has only a part of them. */
     private final long resumedRowsEnd;
@@ -25,28 +31,49 @@ final class Continuity {
     private boolean followsGap;
     private boolean declaresGapsEmpty;
     private boolean mayFeedRepeat = true;
-    private List<Span> lostSpans = List.of();
+    private List<Span> lostSpans;
     private long earliestRowTime;
     private long completeFrom = Timestamps.END;
     private long startBoundary = Timestamps.END;
     private long inputEnd = Timestamps.END;
 
+    /** The boundary at which the run ends, once that is known. */
+    private long finalBoundary = Timestamps.END;
+
     /** Files fill a hole only between their markers, since another file may have the rest of a block. */
     private long fillEnd = Timestamps.END;
 
-    Continuity(Mode mode, ContinuityOptions options, @Nullable InputCursor cursor) {
+    /** {@code maxDisorderNanos} is END if unlimited. */
+    Continuity(Mode mode, ContinuityOptions options, long maxDisorderNanos, @Nullable InputCursor cursor) {
+        this.maxDisorderNanos = maxDisorderNanos;
         this.mode = mode;
         this.options = options;
         DisorderFilter.State times =
                 cursor == null ? DisorderFilter.State.INITIAL : cursor.state().times();
         earliestRowTime = times.earliestTime();
-        resumedRowsEnd = Timestamps.add(times.latestTime(), 1);
+        lostSpans = times.lostSpans();
+        // A followed file has a lost span only because it has contradicted the record.
+        boolean contradictsRecord = mode == Mode.FOLLOWED_FILE && !lostSpans.isEmpty();
+        resumedRowsEnd = contradictsRecord ? Timestamps.END : Timestamps.add(times.latestTime(), 1);
         inputId = cursor != null
                 ? cursor.inputId()
                 : mode == Mode.REDIRECTED_FILE ? RunDirectory.createUniqueName() : null;
         followsGap = cursor != null && cursor.followsGap();
         overlap = cursor != null && cursor.overlap() != null ? cursor.overlap() : options.overlap();
         declaresGapsEmpty = mode.isFinite() && options.gapPolicy() == null;
+    }
+
+    void addStream(ResumePoint point) {
+        point.history().emptySpans().forEach(span -> earlierInputStarts.add(span.to()));
+    }
+
+    /** Returns what finds where the input covers a stream that it takes over from an unrelated one. */
+    PrecedingRows createTakeover() {
+        return new PrecedingRows(maxDisorderNanos, Timestamps.END, false);
+    }
+
+    void recordFinalBoundary(long boundary) {
+        finalBoundary = boundary;
     }
 
     /** Call it after each read. {@code earliestHeldTime} is that of the input's earliest unsent row. */
@@ -88,14 +115,30 @@ final class Continuity {
      *
      * @param start that of a hole, or the boundary of {@code point}
      * @param followsRows whether the span before {@code start} is present or sent
+     * @param takeover null unless the input has got the stream from an unrelated one, which may have had it while this one ran
      */
-    long findCoveredFrom(ResumePoint point, long start, boolean followsRows) {
+    long findCoveredFrom(ResumePoint point, long start, boolean followsRows, @Nullable PrecedingRows takeover) {
+        long from = findInputStart(point, start, followsRows);
+        boolean ranConcurrently = from <= start || earliestRowTime < point.heldEnd();
+        if (takeover == null || start < point.boundary() || !ranConcurrently || options.isCompleteFromBoundary()) {
+            return from;
+        }
+        return Math.max(from, Math.min(options.completeFrom(), Math.min(takeover.getEnd(), inputEnd)));
+    }
+
+    private long findInputStart(ResumePoint point, long start, boolean followsRows) {
         // After a known break, an early row may be late, or one of an incomplete block. It counts only if it is
         // compared.
         boolean beginsWithProducer = (!followsGap && mode != Mode.TOPIC) || options.overlap() == Overlap.REPEAT;
         boolean isCompared = overlap == Overlap.REPEAT && !options.skipsCommittedSpans();
         boolean followsEmptySpan = point.history().emptySpans().stream().anyMatch(span -> span.to() == start);
-        boolean beginsBefore = earliestRowTime < start && followsRows && (beginsWithProducer || isCompared);
+        // A row within --max-disorder of the start may have been written after a row that the stream lacks.
+        boolean precedesAllRows = mode.isFinite() || Timestamps.add(earliestRowTime, maxDisorderNanos) < start
+                || maxDisorderNanos == Timestamps.END
+                || earlierInputStarts.contains(earliestRowTime)
+                || options.overlap() == Overlap.REPEAT;
+        boolean beginsBefore =
+                earliestRowTime < start && followsRows && precedesAllRows && (beginsWithProducer || isCompared);
         // A row exactly at the boundary may be any row of its block.
         boolean beginsHole = earliestRowTime == start && start < point.boundary();
         if (mayRepeat() && (beginsBefore || (beginsHole && (beginsWithProducer || followsEmptySpan)))) {
@@ -116,7 +159,8 @@ final class Continuity {
         }
         long provenFrom = Math.min(options.completeFrom(), Math.min(completeFrom, inputEnd));
         boolean isDeclared = declaresGapsEmpty || options.isCompleteFromBoundary() || (point.isUnused() && !followsGap);
-        return isDeclared ? Math.min(provenFrom, point.sentEnd()) : provenFrom;
+        long declaredFrom = Math.max(point.sentEnd(), Math.min(point.gapEnd(), finalBoundary));
+        return isDeclared ? Math.min(provenFrom, declaredFrom) : provenFrom;
     }
 
     /** Returns the first time from {@code time} on that is in no span whose rows the input has lost. */

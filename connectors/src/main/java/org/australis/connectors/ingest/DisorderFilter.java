@@ -105,7 +105,9 @@ public final class DisorderFilter {
 
     /** {@code boundary} is a reading of the clock minus {@code --max-lag}. */
     public void advanceClockBoundary(long boundary) {
-        boundPrecedingRows(rows -> rows.addClockTime(Timestamps.add(boundary, maxLagNanos)));
+        long clockTime = Timestamps.add(boundary, maxLagNanos);
+        precedingRows.addClockTime(clockTime);
+        losses.addClockTime(clockTime, getBoundary());
         advanceBoundary(boundary, "--max-lag");
     }
 
@@ -138,18 +140,9 @@ public final class DisorderFilter {
             boolean isTimed = chunk.getMarker().isPresent() && !chunk.isUntimedMarker();
             firstMarkerTime = isTimed && declaredBoundary == Timestamps.BEGINNING ? time : Timestamps.END;
         }
-        boundPrecedingRows(rows -> rows.addMarker(boundary, Math.max(getBoundary(), latestTime)));
+        precedingRows.addMarker(boundary, Math.max(getBoundary(), latestTime));
+        losses.addMarker(boundary, latestTime, getBoundary());
         advanceBoundary(boundary, "a marker");
-    }
-
-    /** Applies {@code evidence} to the rows before the input, and to those of its last loss. Call it before the boundary advances. */
-    private void boundPrecedingRows(Consumer<PrecedingRows> evidence) {
-        evidence.accept(precedingRows);
-        PrecedingRows lostRows = losses.getLostRows();
-        if (lostRows != null) {
-            evidence.accept(lostRows);
-            losses.closeSpan(getBoundary());
-        }
     }
 
     /** A row that is read late passes the check of the clock, although it would not have on arrival. */
@@ -190,9 +183,8 @@ public final class DisorderFilter {
                 rejections.add(conflict);
             } else if (isTimely) {
                 acceptedRows[acceptedCount++] = row;
-                if (acceptedCount == 1) {
-                    boundPrecedingRows(preceding -> preceding.addRow(time));
-                }
+                precedingRows.addRow(time);
+                losses.addRow(time, getBoundary());
                 progress.addRow(time, isSuspect(chunk, row, arrivalTimes));
                 earliestTime = Math.min(earliestTime, time);
                 latestTime = Math.max(latestTime, time);

@@ -154,6 +154,9 @@ final class FollowedFile implements LiveInput, Closeable {
             start = stream.createSuccessorStart();
             inheritedFormatText = start.formatText();
             watcher.removeCurrentFile();
+            if (stream.isRepeatedBy(watcher.getCurrentFile())) {
+                watcher.getCurrentFile().setFollowsBreak(true);
+            }
             replacePreviousFile(file, stream.computeEndPosition());
         }
     }

@@ -42,6 +42,7 @@ public final class Ingest implements Closeable {
     private final RejectionLog rejections;
     private final Consumer<String> messages;
     private @Nullable IngestContext context;
+    private @Nullable CommandQueue queue;
     private String ownCaptureName = "";
 
     /** {@code messages} gets progress lines, from any thread. */
@@ -69,7 +70,7 @@ public final class Ingest implements Closeable {
 
     /** Sends a feed that stores its own position. {@code inputKey} identifies it on this machine. */
     public void sendTopic(RowFeed.Factory feeds, String inputKey) throws IOException, InterruptedException {
-        try (StreamLocks _ = lockInput(inputKey)) {
+        try (StreamLocks _ = lockInput(List.of(inputKey))) {
             connectTable();
             sendFeed(feeds);
         }
@@ -81,7 +82,7 @@ public final class Ingest implements Closeable {
                 ? new Description("standard input", "-", Pipes.findAnonymousPipeId(), options)
                 : new Description(path.toString(), String.valueOf(path.getFileName()), null, options);
         InputStream standardInput = System.in;
-        try (StreamLocks _ = lockInput(Pipes.findLockKey(path))) {
+        try (StreamLocks _ = lockInput(Pipes.listLockKeys(path))) {
             sendReceivedBytes(description, spool -> Pipes.receiveBytes(path, standardInput, spool));
         }
     }
@@ -94,7 +95,7 @@ public final class Ingest implements Closeable {
     public void followFile(Path path, boolean isAppendOnly) throws IOException, InterruptedException {
         String key = path.toAbsolutePath().resolveSibling(".").toRealPath() + "/" + path.getFileName();
         try (FollowedFile file = new FollowedFile(path, isAppendOnly, messages);
-                StreamLocks _ = lockInput(key)) {
+                StreamLocks _ = lockInput(List.of(key))) {
             connectTable();
             file.setStateFiles(getContext().stateFiles());
             ReadState initialState = file.createInitialState();
@@ -107,13 +108,14 @@ public final class Ingest implements Closeable {
                 IngestRun run = new IngestRun(getContext(), runOptions, cursor, this::recoverCaptures);
                 try (run) {
                     run.sendLiveInput(file);
-                } finally {
-                    cursor = run.getCursor();
-                    if (run.hasContradiction()) {
-                        beginFile(file, key, cursor, cursor.followsGap());
+                } catch (AustralisException exception) {
+                    if (!run.hasContradiction()) {
+                        throw exception;
                     }
+                    cursor = restartFile(file, key, run, exception);
+                    continue;
                 }
-                cursor = beginFile(file, key, cursor, true);
+                cursor = beginFile(file, key, run.getCursor(), true);
                 runOptions = isFirstRun && file.tryRestartAt(initialState) ? options : options.withoutDeclaredStart();
             }
         }
@@ -121,21 +123,49 @@ public final class Ingest implements Closeable {
 
     @Override
     public void close() throws IOException {
-        if (context != null) {
-            context.locks().close();
+        try (CommandQueue _ = queue) {
+            if (context != null) {
+                context.locks().close();
+            }
         }
     }
 
     /** Stores and returns the cursor of a new input at the start of the current file. */
     private InputCursor beginFile(FollowedFile file, String key, @Nullable InputCursor previous, boolean followsGap)
             throws IOException {
-        long number = previous == null ? 1 : previous.sequenceNumber() + 1;
-        String inputId = RunDirectory.createUniqueName();
-        InputCursor cursor = new InputCursor(key, number, inputId, followsGap, null, file.createInitialState());
+
         if (followsGap) {
             messages.accept(
                     key + " may have been rotated or truncated before an agent read it; reading it from its start");
         }
+        return storeNewCursor(key, previous, followsGap, null, file.createInitialState());
+    }
+
+    /**
+     * Returns the cursor with which to read a file again that contradicts a committed span. After a break it may have lost lines, as
+     * in a power loss, so a gap follows its committed spans. Otherwise this throws {@code conflict}.
+     */
+    private InputCursor restartFile(FollowedFile file, String key, IngestRun run, AustralisException conflict)
+            throws IOException {
+        InputCursor last = run.getCursor();
+        if (!run.canSkipContradiction()) {
+            beginFile(file, key, last, last.followsGap());
+            throw conflict;
+        }
+        messages.accept(
+                key + " lacks committed rows or has others; skipping its committed spans, after which a gap follows");
+        ReadState state = file.createInitialState().withLossFrom(run.findCommittedEnd());
+        return storeNewCursor(key, last, true, ContinuityOptions.Overlap.REPEAT, state);
+    }
+
+    private InputCursor storeNewCursor(
+            String key,
+            @Nullable InputCursor previous,
+            boolean followsGap,
+            ContinuityOptions.@Nullable Overlap overlap,
+            ReadState state) {
+        long number = previous == null ? 1 : previous.sequenceNumber() + 1;
+        InputCursor cursor = new InputCursor(key, number, RunDirectory.createUniqueName(), followsGap, overlap, state);
         if (options.usesSpool()) {
             getContext().registry().storeCursor(cursor);
         }
@@ -214,6 +244,7 @@ public final class Ingest implements Closeable {
             Description description = directory.readDescription();
             if (description == null
                     || ownCaptureName.equals(directory.getName())
+                    || (options.mode().mayEnd() && getContext().queue().precedesCapture(directory.getName()))
                     || !mayHaveRows(directory, description.options().streams(), streams)) {
                 continue;
             }
@@ -273,6 +304,8 @@ public final class Ingest implements Closeable {
 
     /** Waits until the cluster has described the table. */
     private TableDefinition connectTable() throws IOException, InterruptedException {
+        CommandQueue commands = new CommandQueue(options, table);
+        queue = commands;
         IngestTarget target = new IngestTarget(client, table, messages);
         boolean isOneLoad = options.streams().isEmpty() && options.mode().mayEnd();
         if (target.getTable().reference() && !isOneLoad) {
@@ -281,8 +314,12 @@ public final class Ingest implements Closeable {
                             + "' is a reference table, which is loaded once and takes neither --stream nor --follow, --listen or --topic");
         }
         StateFiles stateFiles = new StateFiles(options, table, String.valueOf(target.getCreationTime()));
-        SpoolRegistry registry = new SpoolRegistry(stateFiles, options.spoolRoot(), table);
-        context = new IngestContext(target, stateFiles, registry, new StreamLocks(stateFiles), rejections, messages);
+        SpoolRegistry registry = new SpoolRegistry(stateFiles, options.spoolRoot(), table, target.getCreationTime());
+        StreamLocks locks = new StreamLocks(stateFiles, stream -> commands.isReserved(target.getStreamByName(stream)));
+        context = new IngestContext(target, stateFiles, registry, locks, commands, rejections, messages);
+        registry.listObsoleteDirectories()
+                .forEach(directory -> messages.accept(
+                        directory.path() + " belongs to an earlier table of this name, and is not sent"));
         return target.getTable();
     }
 
@@ -290,17 +327,19 @@ public final class Ingest implements Closeable {
         return Objects.requireNonNull(context);
     }
 
-    /** Waits until no other command of this machine reads the input {@code key}. */
-    private @Nullable StreamLocks lockInput(@Nullable String key) throws IOException, InterruptedException {
-        if (key == null) {
+    /** Waits until no other command of this machine reads the input that has any of {@code keys}. */
+    private @Nullable StreamLocks lockInput(List<String> keys) throws IOException, InterruptedException {
+        if (keys.isEmpty()) {
             return null;
         }
-        StreamLocks locks = new StreamLocks(new StateFiles(options, table, "inputs"));
-        if (!locks.tryLock(key)) {
-            messages.accept("another ingest on this machine is reading " + key + "; waiting until it ends");
-        }
-        while (!locks.tryLock(key)) {
-            Thread.sleep(StreamLocks.POLL_INTERVAL);
+        StreamLocks locks = new StreamLocks(new StateFiles(options, table, "inputs"), _ -> false);
+        for (String key : keys) {
+            if (!locks.tryLock(key)) {
+                messages.accept("another ingest on this machine is reading " + key + "; waiting until it ends");
+            }
+            while (!locks.tryLock(key)) {
+                Thread.sleep(StreamLocks.POLL_INTERVAL);
+            }
         }
         return locks;
     }

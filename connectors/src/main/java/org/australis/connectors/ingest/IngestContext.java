@@ -9,5 +9,6 @@ record IngestContext(
         StateFiles stateFiles,
         SpoolRegistry registry,
         StreamLocks locks,
+        CommandQueue queue,
         RejectionLog rejections,
         Consumer<String> messages) {}

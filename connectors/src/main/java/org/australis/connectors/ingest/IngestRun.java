@@ -35,6 +35,7 @@ final class IngestRun implements AutoCloseable {
 
     private final IngestContext context;
     private final IngestOptions options;
+    private final InputLayout layout;
     private final boolean recoversCapture;
     private final IngestProgress progress;
     private final AcknowledgedBoundary acknowledged;
@@ -60,6 +61,9 @@ final class IngestRun implements AutoCloseable {
     private long storeDeadlineNanos = System.nanoTime();
     private boolean hasContradiction;
 
+    /** Whether a pipe with markers has ended after a row, as it does if its producer dies. */
+    private boolean endsWithinBlock;
+
     /** {@code cursor} is where a {@link LiveInput} begins. {@code captureRecovery} is null if the input is the capture of an ended run. */
     IngestRun(
             IngestContext context,
@@ -75,7 +79,9 @@ final class IngestRun implements AutoCloseable {
         progress = new IngestProgress(context, options.spoolRoot(), directory != null);
         recovery = new SpoolRecovery(context, directory, progress);
         acknowledged = new AcknowledgedBoundary(recovery.boundaryFile);
-        continuity = new Continuity(options.mode(), options.continuity(), cursor);
+        layout = InputLayout.fromOptions(table, options.layoutOptions());
+        continuity = new Continuity(
+                options.mode(), options.continuity(), options.boundaries().findMaxDisorder(layout), cursor);
         heldRows = new HeldRows(continuity, rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
         cutter = new SegmentCutter(table, continuity, options.continuity().skipsCommittedSpans(), options.mode());
         acquirer = new StreamAcquirer(context, options, recovery, cutter, heldRows, continuity, captureRecovery);
@@ -99,7 +105,6 @@ final class IngestRun implements AutoCloseable {
             }
             context.rejections().beginPass();
             TableDefinition table = target.getTable();
-            InputLayout layout = InputLayout.fromOptions(table, options.layoutOptions());
             try (RowFeed feed = feeds.openFeed(table, layout, target.createAssigner(streams, options), acquirer)) {
                 sendRows(feed);
                 if (recoversCapture || (options.mode() == Mode.FOLLOWED_FILE && options.writesSpool())) {
@@ -111,7 +116,7 @@ final class IngestRun implements AutoCloseable {
         } catch (RuntimeException exception) {
             Validity validity = findValidity(exception);
             hasContradiction = validity == Validity.INVALID;
-            spool.keepSpool(validity);
+            spool.keepSpool(canSkipContradiction() ? Validity.REPLACEABLE : validity);
             if (progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS)) {
                 acknowledged.removeIntents();
             }
@@ -132,6 +137,19 @@ final class IngestRun implements AutoCloseable {
     /** Throws if {@link #sendFeed} has returned although some rows are neither acknowledged nor abandoned. */
     void requireAllAcknowledged() {
         progress.requireAllAcknowledged();
+        if (endsWithinBlock) {
+            throw AustralisException.invalid(
+                    "the input has ended within a block, whose rows stay in the spool. Repeat or continue it or, if the block has no more rows, run ingest with --until or --close");
+        }
+    }
+
+    /** Returns the latest boundary that an open stream had when the run acquired it. */
+    long findCommittedEnd() {
+        return cutter.listCursors().stream()
+                .filter(cursor -> !cursor.isClosed())
+                .mapToLong(cursor -> cursor.resumePoint.boundary())
+                .max()
+                .orElse(Timestamps.BEGINNING);
     }
 
     /** Returns the cursor after the last spooled rows of a {@link LiveInput}. */
@@ -142,6 +160,14 @@ final class IngestRun implements AutoCloseable {
     /** Returns whether {@link #sendFeed} has failed because the input repeats a committed span with other rows. */
     boolean hasContradiction() {
         return hasContradiction;
+    }
+
+    /** Returns whether the input is a file that has contradicted the record after a break, and has not yet been read past such spans. */
+    boolean canSkipContradiction() {
+        return hasContradiction
+                && options.mode() == Mode.FOLLOWED_FILE
+                && getCursor().followsGap()
+                && getCursor().state().times().lostSpans().isEmpty();
     }
 
     @Override
@@ -188,6 +214,12 @@ final class IngestRun implements AutoCloseable {
                 readRows(feed, timeoutNanos);
                 hasEnded = feed.hasEnded();
                 completeTime = hasEnded ? endInput(feed) : feed.getBoundary();
+                if (hasEnded) {
+                    continuity.recordFinalBoundary(Math.max(completeTime, options.finalBoundary()));
+                }
+                if (!recoversCapture && !mayNeedOtherStreams(feed)) {
+                    context.queue().leaveQueue();
+                }
                 if (acquirer.getStreams().size() > sentStreamCount) {
                     spool.listStreams(acquirer.getStreams());
                     sentStreamCount = acquirer.getStreams().size();
@@ -196,10 +228,16 @@ final class IngestRun implements AutoCloseable {
                 }
             }
         }
-        if (!feed.keepsIncompleteBlock() && extendsAllStreams()) {
+        if (!feed.keepsIncompleteBlock() && !endsWithinBlock && extendsAllStreams()) {
             heldRows.replaceRemainingRows();
         }
         sendRowsBefore(options.finalBoundary(), feed);
+    }
+
+    /** A paced replay would keep later commands waiting for its whole length. */
+    private boolean mayNeedOtherStreams(RowFeed feed) {
+        return feed.mayHaveUnseenStreams()
+                && (Double.isInfinite(options.speed()) || acquirer.getStreams().isEmpty());
     }
 
     /**
@@ -209,11 +247,17 @@ final class IngestRun implements AutoCloseable {
     private void readRows(RowFeed feed, long timeoutNanos) throws InterruptedException {
         List<Rejection> rejections = new ArrayList<>();
         Batch rows = feed.pollRows(timeoutNanos, rejections::add);
+        heldRows.ownRows.addRows(rows);
+        continuity.recordRead(feed, heldRows.ownRows.getNextTime());
+        acquirer.acquireInputStreams();
+        if (options.mode().joinsProducer() && !rows.isEmpty() && !continuity.followsGap()) {
+            cutter.listCursors().forEach(StreamCursor::detectGap);
+        }
         spool.listStreams(acquirer.getStreams());
         if (!rejections.isEmpty()) {
             spool.syncCursor();
             try {
-                context.rejections().addRejections(rejections, options.errorPolicy());
+                progress.retryWrite(() -> context.rejections().addRejections(rejections, options.errorPolicy()));
             } catch (BadRowException exception) {
                 if (options.mode() == Mode.PIPE || options.mode().joinsProducer()) {
                     spool.holdRows(rows, feed);
@@ -222,8 +266,6 @@ final class IngestRun implements AutoCloseable {
             }
         }
         spool.holdRows(rows, feed);
-        heldRows.ownRows.addRows(rows);
-        continuity.recordRead(feed, heldRows.ownRows.getNextTime());
         progress.addReadRows(rows.rowCount());
         if (options.mode() == Mode.FILES) {
             IntStream.range(0, rows.rowCount())
@@ -245,6 +287,11 @@ final class IngestRun implements AutoCloseable {
         if (feed.keepsIncompleteBlock()) {
             return feed.getBoundary();
         }
+        endsWithinBlock = options.mode() == Mode.PIPE
+                && layout.marker() != null
+                && options.finalBoundary() == Timestamps.BEGINNING
+                && endTime > feed.getBoundary();
+        endTime = endsWithinBlock ? feed.getBoundary() : endTime;
         continuity.recordEnd(endTime, options.finalBoundary() != Timestamps.BEGINNING);
         if (!continuity.declaresGapsEmpty()) {
             return endTime;
@@ -283,12 +330,16 @@ final class IngestRun implements AutoCloseable {
         storeDeadlineNanos = System.nanoTime();
         recordAcknowledgements(feed);
         feed.finishInput();
-        if (options.mode() == Mode.FOLLOWED_FILE) {
+        if (options.mode() == Mode.FOLLOWED_FILE || (endsWithinBlock && !options.writesSpool())) {
             progress.storeGapRows(heldRows.ownRows.releaseAllRows(), continuity.getInputId());
         }
         recovery.reportMissingSpans(cutter.listCursors());
         recovery.deleteFinishedSpools(spool.source, heldRows.getNextTime());
-        spool.deleteSpool();
+        if (endsWithinBlock) {
+            spool.keepSpool(Validity.VALID);
+        } else {
+            spool.deleteSpool();
+        }
         if (heldRows.getRecoveredRowsEnd() != Timestamps.BEGINNING) {
             context.messages().accept("the spool keeps rows of an incomplete block, until further input or --until");
         }

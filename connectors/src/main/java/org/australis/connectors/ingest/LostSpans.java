@@ -51,14 +51,30 @@ final class LostSpans {
         }
     }
 
-    /** Returns what the later input must be added to, or null. Call {@link #closeSpan} afterwards. */
-    @Nullable
-    PrecedingRows getLostRows() {
-        return lostRows;
+    /** Adds a later row. This and the next two methods get the input's {@code boundary} before it advances. */
+    void addRow(long time, long boundary) {
+        if (lostRows != null && time >= spans.getLast().from()) {
+            lostRows.addRow(time);
+            closeSpan(boundary);
+        }
+    }
+
+    void addMarker(long time, long latestTime, long boundary) {
+        if (lostRows != null && time >= spans.getLast().from()) {
+            lostRows.addMarker(time, Math.max(latestTime, boundary));
+            closeSpan(boundary);
+        }
+    }
+
+    void addClockTime(long time, long boundary) {
+        if (lostRows != null && time > spans.getLast().from()) {
+            lostRows.addClockTime(time);
+            closeSpan(boundary);
+        }
     }
 
     /** Ends the last span if the lost rows are bounded. The span before {@code boundary} may already be a gap. */
-    void closeSpan(long boundary) {
+    private void closeSpan(long boundary) {
         if (lostRows != null && lostRows.getEnd() != Timestamps.END) {
             List<Span> newSpans = new ArrayList<>(spans);
             newSpans.add(new Span(newSpans.removeLast().from(), Math.max(lostRows.getEnd(), boundary + 1)));

@@ -7,9 +7,11 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.australis.connectors.follow.GrowingFileStream;
+import org.australis.connectors.follow.OpenFile;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.LinuxPipe;
 import org.australis.connectors.input.RowChunk;
@@ -20,11 +22,6 @@ public final class Pipes {
     private static final Path STANDARD_INPUT = Path.of("/dev/stdin");
     private static final int FILE_TYPE_MASK = 0xF000;
     private static final int PIPE_FILE_TYPE = 0x1000;
-
-    /** Moves some bytes of a pipe to a spool. Returns their number, or -1 if the pipe is empty and has no writer. */
-    private interface Transfer {
-        int transferBytes() throws IOException;
-    }
 
     private Pipes() {}
 
@@ -50,58 +47,74 @@ public final class Pipes {
                 : null;
     }
 
-    /** Returns the key with which the readers of the named pipe {@code path}, or of standard input, exclude each other; or null. */
-    static @Nullable String findLockKey(@Nullable Path path) throws IOException {
-        return path != null || isLinuxPipe(null)
-                ? "the pipe " + Files.getAttribute(Objects.requireNonNullElse(path, STANDARD_INPUT), "fileKey")
-                : null;
+    /** Returns the keys with which the readers of the named pipe {@code path}, which may be replaced, or of standard input exclude each other. */
+    static List<String> listLockKeys(@Nullable Path path) throws IOException {
+        if (path != null) {
+            return List.of("the pipe " + path.toRealPath(), "the pipe " + Files.getAttribute(path, "fileKey"));
+        }
+        return isLinuxPipe(null) ? List.of("the pipe " + Files.getAttribute(STANDARD_INPUT, "fileKey")) : List.of();
     }
 
     /** Reads standard input to its end if {@code path} is null. Otherwise it reads each writer of that named pipe, and does not return. */
     static void receiveBytes(@Nullable Path path, InputStream standardInput, ByteSpool spool) throws IOException {
         if (isLinuxPipe(path)) {
-            try (LinuxPipe pipe = new LinuxPipe(path)) {
-                transferAllBytes(spool, path != null, () -> {
-                    long startNanos = System.nanoTime();
-                    int byteCount = pipe.waitForLines();
-                    if (byteCount > 0) {
-                        spool.appendBytes(
-                                RowChunk.NO_CONNECTION, (file, offset) -> pipe.moveBytes(file, offset, byteCount));
-                    } else {
-                        spool.recordPoll(startNanos);
-                    }
-                    return byteCount;
-                });
+            while (spliceBytes(path, spool)) {
+                if (!isLinuxPipe(path)) {
+                    throw new IOException(path + " is no longer a named pipe");
+                }
             }
             return;
         }
         try (InputStream stream = path == null ? standardInput : new FileInputStream(path.toFile())) {
             byte[] buffer = new byte[64 << 10];
-            transferAllBytes(spool, path != null, () -> {
+            for (boolean hasWriterBytes = false; !spool.isStopped(); ) {
                 spool.recordBlockingRead();
                 int byteCount = stream.read(buffer);
-                spool.appendBytes(RowChunk.NO_CONNECTION, buffer, Math.max(byteCount, 0));
-                return byteCount;
-            });
+                if (byteCount >= 0) {
+                    spool.appendBytes(RowChunk.NO_CONNECTION, buffer, byteCount);
+                } else if (path == null) {
+                    return;
+                } else {
+                    endWriter(spool, hasWriterBytes);
+                }
+                hasWriterBytes = byteCount >= 0;
+            }
         }
     }
 
-    private static void transferAllBytes(ByteSpool spool, boolean followsWriters, Transfer transfer)
-            throws IOException {
-        byte[] writerEnd = Input.WRITER_END.getBytes(StandardCharsets.UTF_8);
-        boolean hasWriterBytes = false;
-        while (!spool.isStopped()) {
-            int byteCount = transfer.transferBytes();
-            if (byteCount >= 0) {
-                hasWriterBytes |= byteCount > 0;
-            } else if (followsWriters) {
-                spool.appendBytes(RowChunk.NO_CONNECTION, writerEnd, hasWriterBytes ? writerEnd.length : 0);
-                hasWriterBytes = false;
-                LockSupport.parkNanos(GrowingFileStream.POLL_INTERVAL.toNanos());
-            } else {
-                return;
+    /** Returns true once the pipe has no writer and another file has {@code path}. Until then, that file's writer may be blocked. */
+    private static boolean spliceBytes(@Nullable Path path, ByteSpool spool) throws IOException {
+        long inode = path == null ? 0 : OpenFile.readInode(path);
+        try (LinuxPipe pipe = new LinuxPipe(path)) {
+            for (boolean hasWriterBytes = false; !spool.isStopped(); ) {
+                long startNanos = System.nanoTime();
+                int byteCount = pipe.waitForLines();
+                if (byteCount > 0) {
+                    spool.appendBytes(
+                            RowChunk.NO_CONNECTION, (file, offset) -> pipe.moveBytes(file, offset, byteCount));
+                    hasWriterBytes = true;
+                    continue;
+                } else if (byteCount < 0 && path == null) {
+                    return false;
+                } else if (byteCount < 0) {
+                    endWriter(spool, hasWriterBytes);
+                    hasWriterBytes = false;
+                }
+                long currentInode = path == null ? 0 : OpenFile.readInode(path);
+                if (currentInode == inode && byteCount != LinuxPipe.BROKEN_LINE) {
+                    spool.recordPoll(startNanos);
+                } else if (currentInode >= 0 && byteCount == LinuxPipe.NO_WRITER) {
+                    return true;
+                }
             }
         }
+        return false;
+    }
+
+    private static void endWriter(ByteSpool spool, boolean hasWriterBytes) throws IOException {
+        byte[] writerEnd = Input.WRITER_END.getBytes(StandardCharsets.UTF_8);
+        spool.appendBytes(RowChunk.NO_CONNECTION, writerEnd, hasWriterBytes ? writerEnd.length : 0);
+        LockSupport.parkNanos(GrowingFileStream.POLL_INTERVAL.toNanos());
     }
 
     private static boolean isLinuxPipe(@Nullable Path path) throws IOException {

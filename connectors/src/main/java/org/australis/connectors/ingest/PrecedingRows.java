@@ -21,6 +21,10 @@ final class PrecedingRows {
         return end;
     }
 
+    boolean hasRow() {
+        return hasRow;
+    }
+
     boolean hasMarker() {
         return firstBlockEnd != Timestamps.END;
     }
@@ -41,6 +45,13 @@ final class PrecedingRows {
             firstBlockEnd = Math.max(boundary, reachedTime);
         } else if (boundary > firstBlockEnd) {
             end = Math.min(end, boundary);
+        }
+    }
+
+    /** Adds a boundary after the first row. Unless rows advance it, it is a marker. */
+    void addBoundary(long boundary) {
+        if (maxDisorderNanos == Timestamps.END) {
+            addMarker(boundary, boundary);
         }
     }
 

@@ -1,10 +1,13 @@
 package org.australis.connectors.ingest;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.TextPosition;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 
 /**
  * How far a {@link LiveInput} has been parsed.
@@ -17,6 +20,16 @@ record ReadState(Map<Long, TextPosition> positions, long connectionCount, Disord
 
     static ReadState createAt(TextPosition position) {
         return new ReadState(Map.of(RowChunk.NO_CONNECTION, position), 0, DisorderFilter.State.INITIAL);
+    }
+
+    /** Returns this initial state for an input that lacks rows from {@code time} on, up to its first later one. */
+    ReadState withLossFrom(long time) {
+        List<Span> spans = List.of(new Span(time, Timestamps.END));
+        return new ReadState(
+                positions,
+                connectionCount,
+                new DisorderFilter.State(
+                        times.earliestTime(), times.latestTime(), times.boundary(), times.precedingRowsEnd(), spans));
     }
 
     TextPosition getPosition(long connection) {

@@ -46,6 +46,8 @@ final class ReaderFeed implements RowFeed {
     private long latestMarker = Timestamps.BEGINNING;
     private @Nullable Proposal proposal;
     private boolean hasLossSinceProposal;
+    private boolean hasCaughtUp;
+    private boolean hasReturnedRows;
 
     /** No unread line had arrived by then. */
     private long idleTime;
@@ -56,6 +58,7 @@ final class ReaderFeed implements RowFeed {
     private ReaderFeed(
             InputReader reader,
             @Nullable DisorderFilter filter,
+            IngestOptions.Mode mode,
             BoundaryOptions options,
             ChunkFilter chunkFilter,
             @Nullable LiveInput liveInput,
@@ -69,6 +72,10 @@ final class ReaderFeed implements RowFeed {
         idleTime = start == null ? Timestamps.END : start.findStartTime();
         if (filter != null) {
             filter.restoreState(state.times(), state.positions().keySet());
+            // A file has no queue of rows that precede its loss.
+            if (!mode.joinsProducer()) {
+                filter.losses.endLoss();
+            }
         }
         clockStartNanos = System.nanoTime() + Objects.requireNonNullElse(options.maxLagNanos(), 0L);
     }
@@ -82,7 +89,7 @@ final class ReaderFeed implements RowFeed {
                     ? null
                     : boundaries.createFilter(table, layout, chunkFilter);
             InputReader reader = new InputReader(table, layout, inputs, _ -> streams);
-            return new ReaderFeed(reader, filter, boundaries, chunkFilter, liveInput, start);
+            return new ReaderFeed(reader, filter, options.mode(), boundaries, chunkFilter, liveInput, start);
         };
     }
 
@@ -103,6 +110,7 @@ final class ReaderFeed implements RowFeed {
         Batch rows = filter.filterRows(chunk, _ -> idleTime, rejections);
         confirmProposal(filter, Math.max(state.connectionCount(), chunk.getConnection()));
         state = state.addChunk(chunk, filter.getState());
+        hasReturnedRows |= !rows.isEmpty();
         return rows;
     }
 
@@ -139,6 +147,13 @@ final class ReaderFeed implements RowFeed {
     @Override
     public List<Span> listLostSpans() {
         return state.times().lostSpans();
+    }
+
+    @Override
+    public boolean mayHaveUnseenStreams() {
+        // The capture of a producer that has ended is read whole. Other input may never be drained.
+        boolean awaitsEnd = filter == null || (liveInput != null && liveInput.hasProducerEnded());
+        return !reader.hasEnded() && !hasCaughtUp && (awaitsEnd || !hasReturnedRows);
     }
 
     @Override
@@ -187,6 +202,7 @@ final class ReaderFeed implements RowFeed {
                     target.advanceClockBoundary(last.clockBoundary());
                 }
             }
+            hasCaughtUp |= last.wasDrained();
             if (last.wasDrained() && !hasLossSinceProposal) {
                 target.losses.endLoss();
             }

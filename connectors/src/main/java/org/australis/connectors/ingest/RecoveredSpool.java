@@ -56,6 +56,18 @@ final class RecoveredSpool {
                         entry -> new StreamHistory(entry.getValue(), List.of(), inputState.inputId())));
     }
 
+    /** Returns the time before which the input may lack rows that no segment or gap of it has passed, or BEGINNING. */
+    long findGapEnd(boolean hasExtendedStream) {
+        if (cursor == null) {
+            return Timestamps.BEGINNING;
+        }
+        DisorderFilter.State times = cursor.state().times();
+        long end = !times.lostSpans().isEmpty()
+                ? times.lostSpans().getLast().to()
+                : cursor.followsGap() && !hasExtendedStream ? times.precedingRowsEnd() : Timestamps.BEGINNING;
+        return end == Timestamps.END ? heldEnd : end;
+    }
+
     boolean isAcknowledged() {
         return completion.state() == Future.State.SUCCESS;
     }

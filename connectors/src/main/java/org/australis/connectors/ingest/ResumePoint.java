@@ -15,6 +15,7 @@ import org.australis.protocol.admin.ClusterStatus.StreamStatus;
  * @param sentEnd a time after every span that any source has sent. It is after {@code boundary} if a restore has lost
  *     spans that this machine does not know.
  * @param heldEnd the nanosecond after the latest row that the input of {@code boundary} has left in a spool, or BEGINNING
+ * @param gapEnd the end of a gap that another input has begun after {@code boundary} and left unfinished, or BEGINNING
  */
 record ResumePoint(
         long boundary,
@@ -23,6 +24,7 @@ record ResumePoint(
         StreamHistory history,
         long sentEnd,
         long heldEnd,
+        long gapEnd,
         StreamStatus status) {
     boolean isPresent(long time) {
         return presentSpans.contains(time, time + 1);

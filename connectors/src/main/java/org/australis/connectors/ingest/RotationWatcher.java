@@ -131,11 +131,15 @@ final class RotationWatcher implements Closeable {
         while (!isClosed) {
             creationCount += takeCreationCount();
             long inode = OpenFile.readInode(path);
+            boolean isLastFile = !files.isEmpty() && inode == files.getLast().inode;
+            // The same file has got the path again. After two creations, another may have had it in between.
+            creationCount = isLastFile && creationCount == 1 ? 0 : creationCount;
             // logrotate creates a file before it sets its owner and mode.
             if (inode < 0
+                    || (isLastFile && creationCount == 0)
                     || (!files.isEmpty()
-                            && (inode == files.getLast().inode
-                                    || (!Files.isReadable(path) && path.toFile().length() == 0)))) {
+                            && !Files.isReadable(path)
+                            && path.toFile().length() == 0)) {
                 return;
             }
             WriteHistory writes = events == null ? new WriteHistory() : events.getWrites();

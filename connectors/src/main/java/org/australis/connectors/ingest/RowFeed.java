@@ -26,6 +26,11 @@ public interface RowFeed extends AutoCloseable {
 
     boolean hasEnded();
 
+    /** Returns whether input that was waiting at the start may have rows of streams that {@link #pollRows} has not shown. */
+    default boolean mayHaveUnseenStreams() {
+        return false;
+    }
+
     /** Returns whether a later run continues the input, so that only {@link #getBoundary} holds at its end. */
     default boolean keepsIncompleteBlock() {
         return false;

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 record RunDirectory(Path path, Set<String> encodedStreams) {
     private static final String STREAM_LIST = "streams.v1";
     private static final String INPUT_STATE = "input.v2.json";
+    private static final String TABLE_CREATION_TIME = "table.v1.json";
     private static final String LEGACY_INPUT_STATE = "input.v1.json";
 
     /** What later runs do with the held rows of a run. The names are stored. */
@@ -98,6 +99,16 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     /** Lists {@code encodedNames} durably, and creates the list even if there are none. Call it before anything is spooled. */
     void addStreams(List<String> encodedNames) {
         StateFiles.appendToFile(path.resolve(STREAM_LIST), encodedNames.isEmpty() ? List.of("") : encodedNames);
+    }
+
+    void storeTableCreationTime(long time) {
+        StateFiles.replaceFile(path.resolve(TABLE_CREATION_TIME), time);
+    }
+
+    /** Returns null for the spools of earlier releases. */
+    @Nullable
+    Long readTableCreationTime() {
+        return StateFiles.readFile(path.resolve(TABLE_CREATION_TIME), Long.class);
     }
 
     /** Creates the directory if needed. */

@@ -50,7 +50,7 @@ final class RunSpool implements AutoCloseable {
         inputState = new RunDirectory.InputState(
                 key, continuity.getInputId(), layout.marker() != null, RunDirectory.Validity.VALID);
         if (directory != null) {
-            context.registry().registerRoot();
+            context.registry().createSpool(directory);
             directory.storeInputState(inputState);
             directory.addStreams(List.of());
         }

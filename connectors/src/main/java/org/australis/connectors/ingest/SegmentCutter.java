@@ -72,10 +72,11 @@ final class SegmentCutter {
     }
 
     /** Makes a stream take part in all later segments. */
-    void addStream(StreamDescription stream, ResumePoint resumePoint) {
+    StreamCursor addStream(StreamDescription stream, ResumePoint resumePoint) {
         StreamCursor cursor = new StreamCursor(stream, resumePoint, continuity);
         cursorsByValue.put(StreamAssigner.convertStreamName(table, stream.name()), cursor);
         hasOpenStream |= !cursor.isClosed();
+        return cursor;
     }
 
     Collection<StreamCursor> listCursors() {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
 import org.australis.client.source.SourceJournal;
@@ -81,14 +82,16 @@ final class SpoolRecovery implements AutoCloseable {
         return registry.readCursor(key);
     }
 
-    /** Returns the streams in the spools of the input {@code inputId}. */
-    List<String> listInputStreams(@Nullable String inputId) {
-        return listUnopenedDirectories().stream()
-                .filter(directory -> inputId != null
-                        && inputId.equals(directory.readInputState().inputId()))
-                .flatMap(directory -> listStreams(directory).stream())
-                .distinct()
-                .toList();
+    /** Returns the streams in the spools of the input {@code inputId}, and those that it has extended last. */
+    List<String> listInputStreams(String inputId) {
+        Stream<String> spooledStreams = listUnopenedDirectories().stream()
+                .filter(directory -> inputId.equals(directory.readInputState().inputId()))
+                .flatMap(directory -> listStreams(directory).stream());
+        Map<String, StreamHistory> histories = boundaryFile.readStoredHistories();
+        Stream<String> extendedStreams = target.listStreamNames().stream()
+                .filter(stream -> inputId.equals(
+                        histories.getOrDefault(stream, StreamHistory.EMPTY).inputId()));
+        return Stream.concat(spooledStreams, extendedStreams).distinct().toList();
     }
 
     /** Opens the spools of {@code streams}, which this run has locked. */
@@ -135,6 +138,7 @@ final class SpoolRecovery implements AutoCloseable {
         long boundary = Math.max(status.findLastBoundary(), history.boundary());
         long sentEnd = Math.max(boundary, restoredStreams.findLossEnd(status, history.boundary()));
         long heldEnd = Timestamps.BEGINNING;
+        long gapEnd = Timestamps.BEGINNING;
         for (RecoveredSpool spool : openSpools.values()) {
             String inputId = spool.inputState.inputId();
             boolean ownsBoundary =
@@ -142,8 +146,11 @@ final class SpoolRecovery implements AutoCloseable {
             if (ownsBoundary && (inputId == null || !inputId.equals(ownInputId))) {
                 heldEnd = Math.max(heldEnd, spool.directory.hasStream(stream) ? spool.heldEnd : heldEnd);
             }
+            if (spool.directory.hasStream(stream) && !Objects.equals(inputId, ownInputId)) {
+                gapEnd = Math.max(gapEnd, spool.findGapEnd(Objects.equals(inputId, history.inputId())));
+            }
         }
-        return new ResumePoint(boundary, presentSpans, abandonedSpans, history, sentEnd, heldEnd, status);
+        return new ResumePoint(boundary, presentSpans, abandonedSpans, history, sentEnd, heldEnd, gapEnd, status);
     }
 
     /** Moves the held rows of a resumed stream to {@code heldRows}, or to a file if their span is committed. {@code overlap} is the user's. */

@@ -23,17 +23,21 @@ final class SpoolRegistry {
     private final StateFiles files;
     private final Path spoolRoot;
     private final String table;
+    private final long tableCreationTime;
 
-    SpoolRegistry(StateFiles files, Path spoolRoot, String table) {
+    SpoolRegistry(StateFiles files, Path spoolRoot, String table, long tableCreationTime) {
         this.files = files;
+        this.tableCreationTime = tableCreationTime;
         this.spoolRoot = spoolRoot.toAbsolutePath();
         this.table = table;
     }
 
-    void registerRoot() {
+    /** Call it before anything else is stored in {@code directory}. */
+    void createSpool(RunDirectory directory) {
         if (!files.readLines(ROOT_LIST).contains(spoolRoot.toString())) {
             files.appendLines(ROOT_LIST, List.of(spoolRoot.toString()));
         }
+        directory.storeTableCreationTime(tableCreationTime);
     }
 
     /** Call it before anything of {@code streams} is spooled. */
@@ -52,7 +56,16 @@ final class SpoolRegistry {
 
     /** Returns the directories of running and ended runs, oldest first. */
     List<RunDirectory> listDirectories() {
-        return RunDirectory.listExisting(listRoots(), table);
+        return RunDirectory.listExisting(listRoots(), table).stream()
+                .filter(directory -> !isObsolete(directory))
+                .toList();
+    }
+
+    /** Returns the spools of files that were followed for an earlier table of the same name. The new table reads them from their start. */
+    List<RunDirectory> listObsoleteDirectories() {
+        return RunDirectory.listExisting(listRoots(), table).stream()
+                .filter(this::isObsolete)
+                .toList();
     }
 
     /** Returns the captures of running and ended runs, oldest first. */
@@ -105,6 +118,17 @@ final class SpoolRegistry {
         } else {
             findCapture(cursor.key()).ifPresent(directory -> directory.storeCursor(cursor));
         }
+    }
+
+    /** A spool of an earlier release belongs to this table if it is registered for it or, by two machines' clocks, younger. */
+    private boolean isObsolete(RunDirectory directory) {
+        Long creationTime = directory.readTableCreationTime();
+        boolean isOfOtherTable = creationTime != null
+                ? creationTime != tableCreationTime
+                : RunDirectory.parseCreationTime(directory.getName()) < tableCreationTime
+                        && files.listCopies(RUN_PREFIX + directory.getName()).isEmpty();
+        String key = isOfOtherTable ? directory.readInputState().cursorKey() : null;
+        return key != null && Path.of(key).isAbsolute();
     }
 
     private Optional<CaptureDirectory> findCapture(String name) {

@@ -2,6 +2,7 @@ package org.australis.connectors.ingest;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,11 @@ final class StreamAcquirer implements ChunkFilter {
 
     private final List<String> acquiredStreams = new ArrayList<>();
 
+    /** The inputs that this one continues: those that have extended its first streams. It has null for an unknown one. */
+    private final Set<@Nullable String> predecessorIds = new HashSet<>();
+
+    private boolean hasAcquiredInputStreams;
+
     /** Once these are spent, a stale status costs only a resend of committed rows. */
     private int remainingRefreshCount = 10;
 
@@ -76,15 +82,22 @@ final class StreamAcquirer implements ChunkFilter {
     /** Adds the streams that live input covers from its start: {@code selectedStreams}, and those of its earlier runs. */
     void acquireInitialStreams(List<StreamDescription> selectedStreams) throws InterruptedException {
         if (captureRecovery != null) {
+            context.queue().waitForSelections();
             acquireStreams(selectedStreams, Timestamps.END);
         }
-        addLockableStreams(Stream.concat(
-                selectedStreams.stream(),
-                recovery.listInputStreams(continuity.getInputId()).stream().map(target::getStreamByName)));
+        addLockableStreams(Stream.concat(selectedStreams.stream(), takeInputStreams()));
+    }
+
+    /** Adds the streams of the input's earlier runs, as soon as it has an id. */
+    void acquireInputStreams() throws InterruptedException {
+        if (!hasAcquiredInputStreams) {
+            addLockableStreams(takeInputStreams());
+        }
     }
 
     /** Adds {@code streams} for input that ends at {@code end}. One whose owner has reached {@code end} needs no lock, since it is not extended. */
     void acquireStreams(Collection<StreamDescription> streams, long end) throws InterruptedException {
+        context.queue().limitToStreams(streams);
         for (String stream :
                 streams.stream().map(StreamDescription::name).sorted().toList()) {
             boolean _ = foreignStreams.tryLockBefore(stream, Timestamps.subtract(end, 1), false);
@@ -135,6 +148,7 @@ final class StreamAcquirer implements ChunkFilter {
         }
         ResumePoint point = cursor.resumePoint;
         if (!continuity.isLate(point, time, firstRowTime) || cutter.isAbandoned(cursor, time)) {
+            cursor.recordRow(time);
             return null;
         }
         String cause = DisorderFilter.describeBoundaryViolation(time, point.boundary(), "an earlier run");
@@ -150,6 +164,10 @@ final class StreamAcquirer implements ChunkFilter {
                 .toList();
         try {
             addLockableStreams(streams.stream());
+            if (captureRecovery != null
+                    && !context.locks().isLocked(streams.getFirst().name())) {
+                context.queue().limitToStreams(streams);
+            }
             // A run without any stream may be the owner's successor, so it waits without a timeout.
             boolean hasTimeout = !acquiredStreams.isEmpty() || captureRecovery == null;
             if (foreignStreams.tryLockBefore(streams.getFirst().name(), rows.times()[row], hasTimeout)) {
@@ -161,6 +179,15 @@ final class StreamAcquirer implements ChunkFilter {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
         }
+    }
+
+    private Stream<StreamDescription> takeInputStreams() {
+        String inputId = continuity.getInputId();
+        hasAcquiredInputStreams = inputId != null;
+        if (inputId == null) {
+            return Stream.empty();
+        }
+        return recovery.listInputStreams(inputId).stream().map(target::getStreamByName);
     }
 
     private void addLockableStreams(Stream<StreamDescription> streams) throws InterruptedException {
@@ -189,13 +216,42 @@ final class StreamAcquirer implements ChunkFilter {
             Thread.sleep(IngestTarget.RETRY_DELAY);
             target.refreshStatuses(streams);
         }
-        for (StreamDescription stream : streams) {
-            ResumePoint point = recovery.resumeStream(stream, continuity.getInputId());
-            cutter.addStream(stream, point);
+        List<ResumePoint> points = streams.stream()
+                .map(stream -> recovery.resumeStream(stream, continuity.getInputId()))
+                .toList();
+        if (acquiredStreams.isEmpty()) {
+            findPredecessors(points);
+        }
+        for (int index = 0; index < streams.size(); index++) {
+            StreamDescription stream = streams.get(index);
+            ResumePoint point = points.get(index);
+            StreamCursor cursor = cutter.addStream(stream, point);
+            if (isTakenOver(point)) {
+                cursor.beginTakeover();
+            }
             recovery.takeHeldRows(
                     stream.name(), point, heldRows, options.continuity().overlap());
             acquiredStreams.add(stream.name());
         }
+    }
+
+    /** An input that has extended a stream continues only itself. */
+    private void findPredecessors(List<ResumePoint> points) {
+        points.stream()
+                .filter(point -> !point.isUnused())
+                .forEach(point -> predecessorIds.add(point.history().inputId()));
+        String ownId = continuity.getInputId();
+        if (ownId != null && !predecessorIds.add(ownId)) {
+            predecessorIds.retainAll(Collections.singleton(ownId));
+        }
+    }
+
+    /** Where an input begins says nothing of a stream that only a later row names, unless both have had the same predecessor. */
+    private boolean isTakenOver(ResumePoint point) {
+        return options.streams().isEmpty()
+                && !options.mode().isFinite()
+                && !point.isUnused()
+                && !predecessorIds.contains(point.history().inputId());
     }
 
     private StreamDescription getStream(Batch rows, int row) {

@@ -23,6 +23,7 @@ final class StreamCursor {
     private final List<Span> unknownSpans = new ArrayList<>();
 
     private long boundary = Timestamps.BEGINNING;
+    private long firstRowTime = Timestamps.END;
     private long repeatedFrom = Timestamps.END;
 
     /** The time from which the stream is extended. It is after the boundary of {@link #resumePoint} if there is a gap. */
@@ -31,11 +32,15 @@ final class StreamCursor {
     /** Where the last gap begins, if there is one: the boundary of {@link #resumePoint}, or the start of a later loss. */
     private long gapStart;
 
+    /** Not null while the input has taken the stream over, and has repeated none of its rows. */
+    private @Nullable PrecedingRows takeover;
+
     StreamCursor(StreamDescription stream, ResumePoint resumePoint, Continuity continuity) {
         this.stream = stream;
         this.resumePoint = resumePoint;
         this.continuity = continuity;
         gapStart = resumePoint.boundary();
+        continuity.addStream(resumePoint);
         emptySpans = resumePoint.history().collectEmptySpans();
         emptySpans.remove(resumePoint.boundary(), Timestamps.END);
         SpanSet presentSpans = resumePoint.presentSpans();
@@ -45,6 +50,30 @@ final class StreamCursor {
                 .forEach(span -> unknownSpans.addAll(emptySpans.findGaps(span.from(), span.to())));
         if (!isClosed()) {
             unknownSpans.add(new Span(resumePoint.boundary(), Timestamps.END));
+        }
+    }
+
+    /** Makes the input cover the stream only from its own first row on. */
+    void beginTakeover() {
+        takeover = continuity.createTakeover();
+    }
+
+    /** Call it for each accepted row. */
+    void recordRow(long time) {
+        if (takeover != null && !takeover.hasRow()) {
+            takeover.addRow(time);
+            firstRowTime = time;
+            takeover = time < resumePoint.boundary() ? null : takeover;
+        }
+    }
+
+    /** Records a gap after the resume point as soon as the input lacks a proof, so that a run that ends before its next step leaves it. */
+    void detectGap() {
+        long start = resumePoint.boundary();
+        if (takeover == null
+                && !isExtending()
+                && continuity.findCoveredFrom(resumePoint, start, followsRows(start), null) > start) {
+            continuity.recordGap(resumePoint);
         }
     }
 
@@ -103,6 +132,9 @@ final class StreamCursor {
     /** Returns the spans that take the stream to {@code to}. */
     List<Span> takeSpans(long to) {
         long from = boundary;
+        if (takeover != null && to > firstRowTime) {
+            takeover.addBoundary(to);
+        }
         if (isExtending()) {
             sentSpans.add(from, to);
         } else {
@@ -128,19 +160,23 @@ final class StreamCursor {
         return parts;
     }
 
+    private boolean followsRows(long time) {
+        long previousTime = Timestamps.subtract(time, 1);
+        return resumePoint.isPresent(previousTime) || isSent(previousTime);
+    }
+
     private void addCoveredPart(Span span, long from, long to) {
-        long previousTime = Timestamps.subtract(span.from(), 1);
+
         long provenFrom = span.from() > resumePoint.boundary()
                 ? span.from()
-                : continuity.findCoveredFrom(
-                        resumePoint, span.from(), resumePoint.isPresent(previousTime) || isSent(previousTime));
+                : continuity.findCoveredFrom(resumePoint, span.from(), followsRows(span.from()), takeover);
         provenFrom = Math.max(Math.max(provenFrom, continuity.getAvailableFrom(resumePoint)), span.from());
         long coveredFrom = continuity.skipLostSpan(Math.max(provenFrom, from));
         boolean isHole = span.from() < resumePoint.boundary();
         sentSpans.add(coveredFrom, isHole ? Math.min(Math.min(span.to(), to), continuity.getFillEnd()) : to);
         if (!isHole) {
             extendedFrom = coveredFrom;
-            if (provenFrom > span.from()) {
+            if (provenFrom > span.from() && takeover == null) {
                 continuity.recordGap(resumePoint);
             }
         }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +22,21 @@ final class StreamLocks implements AutoCloseable {
     static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final FileChannel channel;
+    private final Predicate<String> isReserved;
     private final Map<String, FileLock> locks = new HashMap<>();
 
-    StreamLocks(StateFiles files) throws IOException {
+    /** {@code isReserved} tells the names that another command is waiting for. */
+    StreamLocks(StateFiles files, Predicate<String> isReserved) throws IOException {
+        this.isReserved = isReserved;
         Path path = files.listWritablePaths("streams.lock").getFirst();
         channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
-    /** Returns false if another command has locked {@code name}. */
+    /** Returns false if another command has locked or reserved {@code name}. */
     boolean tryLock(String name) {
+        if (!isLocked(name) && isReserved.test(name)) {
+            return false;
+        }
         long position = StateFiles.computeDigest(name).getMostSignificantBits() >>> 2;
         try {
             FileLock lock = locks.containsKey(name) ? locks.get(name) : tryLockByte(channel, position);

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * after a kill each byte is either in the pipe or in the file. One thread may call it.
  */
 public final class LinuxPipe implements Closeable {
+    /** The pipe is empty and has no writer. */
+    public static final int NO_WRITER = -1;
+
+    /** The bytes that were moved last are no whole line, although a line terminator follows. */
+    public static final int BROKEN_LINE = -2;
+
     private static final long MAX_PEEK_BYTES = 2L * Input.MAX_RECORD_BYTES;
     private static final int POLL_TIMEOUT_MILLIS = 20;
     private static final long MIN_BACKOFF_NANOS = 20_000;
@@ -56,6 +62,16 @@ public final class LinuxPipe implements Closeable {
     private final int descriptor;
     private final int copyReadDescriptor;
     private final int copyWriteDescriptor;
+
+    /** Null for standard input. */
+    private final @Nullable PipeEvents events;
+
+    /** Whether the pipe has had only the start of a line, and {@link #events} had no earlier write left to report. */
+    private boolean hasFragment;
+
+    /** Whether a writer has closed the pipe in that state. Another may have completed its line. */
+    private boolean isLineBroken;
+
     private long backoffNanos = MIN_BACKOFF_NANOS;
 
     /** Opens the named pipe {@code path}, or standard input if it is null. It does not wait for a writer. */
@@ -66,6 +82,7 @@ public final class LinuxPipe implements Closeable {
         descriptor = path == null
                 ? calls.callFunction(DUP, 0)
                 : calls.callFunction(OPEN, calls.arena.allocateFrom(path.toString()), SystemCalls.O_NONBLOCK);
+        events = path == null ? null : new PipeEvents(calls, path);
         MemorySegment descriptors = calls.arena.allocate(JAVA_INT, 2);
         calls.callFunction(PIPE, descriptors);
         copyReadDescriptor = descriptors.getAtIndex(JAVA_INT, 0);
@@ -74,20 +91,36 @@ public final class LinuxPipe implements Closeable {
     }
 
     /**
-     * Waits briefly, and returns the number of bytes that {@link #moveBytes} may move, or -1 if the pipe is empty and its
-     * writers have closed it. They end within a line only if no writer could complete that line otherwise.
+     * Waits briefly, and returns the number of bytes that {@link #moveBytes} may move, {@link #NO_WRITER} or
+     * {@link #BROKEN_LINE}. They end within a line only if no writer could complete that line otherwise.
      */
     public int waitForLines() throws IOException {
         boolean isHungUp = (pollEvents(descriptor, POLLIN, POLL_TIMEOUT_MILLIS) & POLLHUP) != 0;
-        int byteCount = calls.callFunction(TEE, descriptor, copyWriteDescriptor, MAX_PEEK_BYTES, SPLICE_F_NONBLOCK);
-        if (byteCount == 0) {
-            return isHungUp ? -1 : 0;
+        if (events != null && !hasFragment) {
+            PipeEvents.Event _ = events.takeFirstEvent();
         }
+        int byteCount = calls.tryCallFunction(TEE, descriptor, copyWriteDescriptor, MAX_PEEK_BYTES, SPLICE_F_NONBLOCK);
+        if (byteCount == 0) {
+            isLineBroken = false;
+            return NO_WRITER;
+        }
+        if (byteCount < 0) {
+            calls.requireTransientError();
+            return 0;
+        }
+        PipeEvents.Event event = events != null && hasFragment ? events.takeFirstEvent() : PipeEvents.Event.NONE;
+        isLineBroken |= event == PipeEvents.Event.CLOSE;
+        hasFragment = false;
         boolean isFull = (pollEvents(copyWriteDescriptor, POLLOUT, 0) & POLLOUT) == 0;
         calls.callFunction(SystemCalls.READ, copyReadDescriptor, peekedBytes, (long) byteCount);
+        for (int index = 0; isLineBroken && index < byteCount; index++) {
+            if (isLineEnd(index)) {
+                isLineBroken = index > 0;
+                return index > 0 ? index : BROKEN_LINE;
+            }
+        }
         for (int end = byteCount; end > 0; end--) {
-            byte last = peekedBytes.get(JAVA_BYTE, end - 1);
-            if (last == '\n' || last == '\r') {
+            if (isLineEnd(end - 1)) {
                 backoffNanos = MIN_BACKOFF_NANOS;
                 return end;
             }
@@ -95,6 +128,7 @@ public final class LinuxPipe implements Closeable {
         if (isHungUp || byteCount > Input.MAX_RECORD_BYTES || (isFull && !tryDoubleCapacity())) {
             return byteCount;
         }
+        hasFragment = event == PipeEvents.Event.NONE;
         LockSupport.parkNanos(backoffNanos);
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
         return 0;
@@ -124,9 +158,17 @@ public final class LinuxPipe implements Closeable {
 
     @Override
     public void close() throws IOException {
+        if (events != null) {
+            events.close();
+        }
         for (int pipeDescriptor : new int[] {descriptor, copyReadDescriptor, copyWriteDescriptor}) {
             calls.tryCallFunction(SystemCalls.CLOSE, pipeDescriptor);
         }
+    }
+
+    private boolean isLineEnd(int index) {
+        byte value = peekedBytes.get(JAVA_BYTE, index);
+        return value == '\n' || value == '\r';
     }
 
     /** Returns false if the kernel's limits do not permit it. */

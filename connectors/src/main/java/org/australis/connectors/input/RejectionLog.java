@@ -108,6 +108,8 @@ public final class RejectionLog implements Closeable {
                 file.write((String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
             }
         } catch (IOException exception) {
+            // A repetition of this call skips the lines that are written.
+            beginPass();
             throw new UncheckedIOException("cannot write " + path, exception);
         }
     }

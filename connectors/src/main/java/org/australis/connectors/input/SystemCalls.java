@@ -18,6 +18,13 @@ public final class SystemCalls {
     public static final MethodHandle READ =
             linkFunction("read", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG));
     public static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    public static final int IN_MODIFY = 0x2;
+    public static final int IN_CLOSE_WRITE = 0x8;
+    public static final MethodHandle INOTIFY_INIT =
+            linkFunction("inotify_init1", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    public static final MethodHandle INOTIFY_ADD_WATCH =
+            linkFunction("inotify_add_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
+
     private static final int EINTR = 4;
     private static final int EAGAIN = 11;
 
@@ -35,11 +42,18 @@ public final class SystemCalls {
     /** Returns the result, or 0 if the call has failed and may be repeated. */
     public int callFunction(MethodHandle function, Object... arguments) throws IOException {
         int result = tryCallFunction(function, arguments);
-        int errorNumber = callState.get(JAVA_INT, 0);
-        if (result < 0 && errorNumber != EAGAIN && errorNumber != EINTR) {
-            throw new IOException(errorPrefix + ": errno " + errorNumber);
+        if (result < 0) {
+            requireTransientError();
         }
         return Math.max(result, 0);
+    }
+
+    /** Throws unless the last call, which has failed, may be repeated. */
+    public void requireTransientError() throws IOException {
+        int errorNumber = callState.get(JAVA_INT, 0);
+        if (errorNumber != EAGAIN && errorNumber != EINTR) {
+            throw new IOException(errorPrefix + ": errno " + errorNumber);
+        }
     }
 
     /** Returns a negative number if the call has failed. */

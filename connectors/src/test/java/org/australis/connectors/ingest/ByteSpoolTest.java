@@ -13,15 +13,61 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import org.australis.connectors.input.LinuxPipe;
 import org.australis.connectors.input.TextPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class ByteSpoolTest {
     @TempDir
     Path directory;
+
+    /** The second writer keeps the pipe open throughout, so the reader sees no end of the first. */
+    @Test
+    void anotherWriterDoesNotCompleteTheLineOfOneThatHasClosedThePipe() throws Exception {
+        Path path = createPipe();
+        try (LinuxPipe pipe = new LinuxPipe(path);
+                OutputStream second = Files.newOutputStream(path)) {
+            try (OutputStream first = Files.newOutputStream(path)) {
+                first.write('4');
+                assertThat(pipe.waitForLines()).isZero();
+            }
+            second.write("41\n5\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(pipe.moveBytes(Files.createFile(directory.resolve("moved")), 0, pipe.waitForLines()))
+                    .isEqualTo(3);
+            assertThat(pipe.waitForLines()).isEqualTo(LinuxPipe.BROKEN_LINE);
+            assertThat(pipe.waitForLines()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void aWriterMayCompleteItsOwnLineAndCloseThePipe() throws Exception {
+        Path path = createPipe();
+        try (LinuxPipe pipe = new LinuxPipe(path)) {
+            try (OutputStream writer = Files.newOutputStream(path)) {
+                writer.write('4');
+                assertThat(pipe.waitForLines()).isZero();
+                writer.write("1\n".getBytes(StandardCharsets.UTF_8));
+            }
+            assertThat(pipe.waitForLines()).isEqualTo(3);
+        }
+    }
+
+    /** The bytes and the events equal those of two writers of whole lines, "441" and "5". */
+    @Test
+    @ExpectedToFail(value = "U15", withExceptions = AssertionError.class)
+    void aFragmentThatTheReaderHasNotSeenIsNotJoinedEither() throws Exception {
+        Path path = createPipe();
+        try (LinuxPipe pipe = new LinuxPipe(path);
+                OutputStream second = Files.newOutputStream(path)) {
+            Files.writeString(path, "4");
+            second.write("41\n5\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(pipe.waitForLines()).isLessThan(4);
+        }
+    }
 
     @Test
     void theNextReaderOfAPipeGetsTheStartOfAnIncompleteLine() throws Exception {

@@ -58,6 +58,24 @@ class FollowedFileTest {
         file.close();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLinkThatIsCreatedAgainWithItsTargetDoesNotStopTheClock(int linkCount) throws Exception {
+        closeFile();
+        Path link = Files.createSymbolicLink(path.resolveSibling("current.csv"), path);
+        try (RotationWatcher watcher = new RotationWatcher(link, false, _ -> {})) {
+            synchronized (watcher) {
+                for (int index = 0; index < linkCount; index++) {
+                    Files.delete(link);
+                    Files.createSymbolicLink(link, path);
+                }
+            }
+            // The link may have had another target in between, so the file is then read again after a break.
+            assertThat(watcher.hasLaterContent()).isEqualTo(linkCount > 1);
+            assertThat(watcher.mayHaveMissedFile()).isEqualTo(linkCount > 1);
+        }
+    }
+
     @Test
     void anInheritedHeaderAppliesToEachLaterFileAlsoAfterARestartAndABreak() throws Exception {
         for (int value = 2; value <= 3; value++) {

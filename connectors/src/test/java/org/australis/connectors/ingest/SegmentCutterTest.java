@@ -19,7 +19,10 @@ import org.junit.jupiter.api.Test;
 
 class SegmentCutterTest {
     private final Continuity continuity = new Continuity(
-            IngestOptions.Mode.FILES, new ContinuityOptions(null, null, Timestamps.END, false, false), null);
+            IngestOptions.Mode.FILES,
+            new ContinuityOptions(null, null, Timestamps.END, false, false),
+            Timestamps.SECOND,
+            null);
     private final SegmentCutter cutter = new SegmentCutter(
             new TableDefinition(
                     "t",
@@ -64,6 +67,7 @@ class SegmentCutterTest {
                         new SpanSet(),
                         StreamHistory.EMPTY,
                         committedFrontier,
+                        Timestamps.BEGINNING,
                         Timestamps.BEGINNING,
                         new StreamStatus(
                                 "t",

@@ -1,0 +1,111 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cli.GapTest.createSpan;
+import static org.australis.cli.GapTest.waitForHole;
+import static org.australis.cli.SpooledRowsTest.startFollowing;
+
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import org.australis.core.time.Span;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No end of an input, and no proof that holds for another stream or a later row, makes a span complete. */
+@Timeout(120)
+class UnprovenSpanTest extends SingleNodeFixture {
+    @Test
+    void theEndOfAPipeDoesNotEndABlock() {
+        createTable("partial", 1);
+        String start = formatRows("1,1,10") + "#end " + formatTime(2) + "\n" + formatTime(4) + ",1,40\n";
+        runWithInput(start, "ingest", "partial", "--marker=#end").assertFailure("ended within a block");
+        runWithInput(
+                        start + formatTime(3) + ",1,30\n#end " + formatTime(5) + "\n",
+                        "ingest",
+                        "partial",
+                        "--marker=#end")
+                .assertSuccess();
+        assertThat(readRecordUntil("partial", 5)).isEqualTo("1,11,10 1,11,30 1,11,40");
+    }
+
+    @Test
+    void aStreamThatIsTakenOverFromAnotherAgentHasAGapUpToItsFirstRow() throws Exception {
+        createTable("failover", 2, 1);
+        Path file = writeFile("0,2,1", "3,2,31");
+        try (CommandProcess agent = startCommand("ingest", "failover", file, "--follow")) {
+            agent.waitForOutput("acknowledged 1");
+            startFollowing("failover", writeFile("1,1,10", "3,1,30")).close();
+            appendText(file, formatTime(6) + ",1,60\n" + formatTime(9) + ",1,90\n");
+            agent.waitForOutput("not known to cover");
+            assertThat(agent.readOutput()).contains(extendSpan(createSpan(2, 7)).toString());
+        }
+    }
+
+    /** With the second row, the successor has not yet passed the boundary of its stream. */
+    @ParameterizedTest
+    @ValueSource(ints = {9, 6})
+    void emptyInputLeavesTheUnfinishedGapOfASocket(int second) throws Exception {
+        String table = "flushed" + second;
+        createTable(table, 1);
+        runCommand("ingest", table, writeFile("1,1,10"), "--until", formatTime(2))
+                .assertSuccess();
+        Path path = directory.resolve(table + ".socket");
+        try (CommandProcess agent = startCommand("ingest", table, "--listen=unix:" + path, "--max-disorder=5s")) {
+            agent.waitForOutput("listening on");
+            GapTest.sendText(path, formatRows(second + ",1,50"));
+            agent.waitForOutput("rows read 1");
+        }
+        runCommand("ingest", table, writeFile(), "--stream=1", "--until", formatTime(20))
+                .assertFailure("1 rows of holes");
+        assertThat(waitForHole(table)).isEqualTo(extendSpan(createSpan(2, second + 5)));
+    }
+
+    /** The row of second 4 was held when the agent was killed, and only the rotated file has it. */
+    @Test
+    void aFirstRowWithinTheDisorderOfTheBoundaryProvesNothing() throws Exception {
+        createTable("rotated", 1);
+        Path file = writeFile("0,1,1", "4,1,40");
+        String[] options = {"--max-disorder=3s", "--no-spool"};
+        try (CommandProcess agent = startCommand("ingest", "rotated", file, "--follow", options[0], options[1])) {
+            readRecordUntil("rotated", 1);
+            Files.move(file, Path.of(file + ".1"));
+            Files.writeString(file, formatRows("2,1,20", "6,1,60"));
+            agent.waitForOutput("acknowledged 2");
+        }
+        appendText(file, formatTime(12) + ",1,120\n");
+        try (CommandProcess _ = startCommand("ingest", "rotated", file, "--follow", options[0], options[1])) {
+            assertThat(waitForHole("rotated")).isEqualTo(extendSpan(createSpan(3, 5)));
+        }
+    }
+
+    @Test
+    void theClockWaitsForANamedPipeThatIsCreatedAgain() throws Exception {
+        createTable("recreated", 1);
+        Path pipe = directory.resolve("recreated.pipe");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        try (CommandProcess agent = startCommand("ingest", "recreated", pipe, "--follow", "--max-lag=3s")) {
+            agent.waitForOutput("boundary 2");
+            Files.delete(pipe);
+            Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
+            agent.sendSignal("STOP");
+            new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+            try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                producer.write(StandardCharsets.UTF_8.encode("ts,id,n\n" + time + ",1,10\n"));
+                agent.sendSignal("CONT");
+                CommandResult result = runCommand(
+                        "subscribe", "recreated_rows", "--stable-only", "--format=csv", "--until", time.plusMillis(1));
+                assertThat(result.assertSuccess().output()).contains("1,11,10");
+            }
+        }
+    }
+
+    private static Span extendSpan(Span span) {
+        return new Span(span.from(), span.to() + 1);
+    }
+}
