@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import kafka.Kafka;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
@@ -17,10 +20,12 @@ import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.australis.runtime.Directories;
 import org.australis.testkit.LoopbackPorts;
 
 /** A real broker on loopback, in a process of its own. It requires SASL, with the credentials of {@link #getConfigFile}. */
@@ -85,6 +90,16 @@ transaction.state.log.min.isr=1
         startProcess();
     }
 
+    /** Restarts the broker with an empty log for partition 0, as an unclean election or a power loss can leave it. */
+    void crashAndLoseRecords(String topic) throws Exception {
+        process.close();
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(directory.resolve("data/" + topic + "-0"), "{0*,leader-epoch*}")) {
+            files.forEach(Directories::deleteRecursively);
+        }
+        startProcess();
+    }
+
     /** Starts or restarts broker 2 of the same cluster. This broker, number 1, remains the only controller. */
     CommandProcess startSecondBroker() throws Exception {
         Path file = Files.writeString(
@@ -100,6 +115,28 @@ transaction.state.log.min.isr=1
         CommandProcess secondProcess = new CommandProcess(directory, Kafka.class, file);
         secondProcess.waitForOutput("Kafka Server started");
         return secondProcess;
+    }
+
+    /** Returns the arguments for the table, the topic and the group {@code name}. */
+    Object[] createIngestCommand(String name, String... options) {
+        return Stream.concat(
+                        Stream.of(
+                                "ingest",
+                                name,
+                                "--topic=" + name,
+                                "--group=" + name,
+                                "--kafka-config=" + getConfigFile()),
+                        Arrays.stream(options))
+                .toArray();
+    }
+
+    void sendValues(String topic, int partition, String... values) throws Exception {
+        try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+            for (String value : values) {
+                producer.send(new ProducerRecord<>(topic, partition, null, value))
+                        .get();
+            }
+        }
     }
 
     Admin createAdmin() {

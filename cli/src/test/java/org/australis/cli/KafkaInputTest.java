@@ -7,10 +7,8 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -368,24 +366,11 @@ class KafkaInputTest extends RestoreFixture {
     }
 
     private static Object[] createCommand(String name, String... options) {
-        return Stream.concat(
-                        Stream.of(
-                                "ingest",
-                                name,
-                                "--topic=" + name,
-                                "--group=" + name,
-                                "--kafka-config=" + broker.getConfigFile()),
-                        Arrays.stream(options))
-                .toArray();
+        return broker.createIngestCommand(name, options);
     }
 
     private static void sendValues(String topic, int partition, String... values) throws Exception {
-        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
-            for (String value : values) {
-                producer.send(new ProducerRecord<>(topic, partition, null, value))
-                        .get();
-            }
-        }
+        broker.sendValues(topic, partition, values);
     }
 
     private static void waitForCommittedOffsets(String group) throws Exception {
@@ -399,7 +384,7 @@ class KafkaInputTest extends RestoreFixture {
         }
     }
 
-    private static String formatJson(int second, int stream) {
+    static String formatJson(int second, int stream) {
         return "{\"ts\":\"" + formatTime(second) + "\",\"id\":" + stream + ",\"n\":" + second + "}";
     }
 

@@ -95,6 +95,15 @@ public final class DisorderFilter {
         restoreState(new State(Timestamps.END, storedLatestTime, boundary, Timestamps.END, List.of()), List.of());
     }
 
+    /** Makes a row advance the boundary only at the second {@link #endBatch} after it, for input that merges several backlogs. */
+    public void deferRows() {
+        progress.deferRows();
+    }
+
+    public void endBatch() {
+        progress.endBatch();
+    }
+
     /** {@code origin} tells the user of a late row what has set the boundary. */
     public void advanceBoundary(long boundary, String origin) {
         if (boundary > declaredBoundary) {

@@ -33,6 +33,11 @@ final class RowProgress {
     private long suspectTime = Timestamps.BEGINNING;
     private int suspectRowCount;
 
+    /** Whether a row counts only at the second {@link #endBatch} after it. */
+    private boolean defersRows;
+
+    private long deferredTime = Timestamps.BEGINNING;
+
     RowProgress(int senderCount) {
         this.senderCount = senderCount;
     }
@@ -71,7 +76,7 @@ final class RowProgress {
         suspectTime = Timestamps.BEGINNING;
         latestTime = Math.max(latestTime, time);
         connectionTime = Math.max(connectionTime, time);
-        confirmedTime = connection == RowChunk.NO_CONNECTION ? latestTime : confirmedTime;
+        confirmedTime = connection == RowChunk.NO_CONNECTION && !defersRows ? latestTime : confirmedTime;
     }
 
     void endChunk(boolean endsConnection) {
@@ -101,6 +106,15 @@ final class RowProgress {
         }
         endedTime = Timestamps.END;
         confirmSlowestTime();
+    }
+
+    void deferRows() {
+        defersRows = true;
+    }
+
+    void endBatch() {
+        confirmedTime = Math.max(confirmedTime, deferredTime);
+        deferredTime = latestTime;
     }
 
     /** Records that the input has no further row. */

@@ -1,5 +1,6 @@
 package org.australis.connectors.kafka;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -43,6 +45,7 @@ final class KafkaFeed implements RowFeed {
     private static final long CLOCK_INTERVAL_NANOS = 200 * Timestamps.MILLISECOND;
     private static final long REQUEST_INTERVAL_NANOS = 25 * Timestamps.MILLISECOND;
     private static final long REQUEST_POLL_NANOS = 5 * Timestamps.MILLISECOND;
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
     private static final long COMMIT_INTERVAL_NANOS = Timestamps.SECOND;
     private static final long TOPIC_CHECK_INTERVAL_NANOS = 5 * Timestamps.SECOND;
 
@@ -116,15 +119,24 @@ final class KafkaFeed implements RowFeed {
             int partitionCount = consumer.fetchPartitionCount();
             TopicDescription topic =
                     TopicProbe.waitForResult(probe.requestDescription()).orElse(null);
-            if (topic == null) {
+            if (topic == null || !probe.tryVerifyCleanupPolicy(START_TIMEOUT)) {
                 return Batch.EMPTY;
             }
             verifyTopicId(topic);
             addNewPartitions(partitionCount);
+            recordDowntime();
             topicCheckNanos = System.nanoTime();
         } else if (chunks.size() < MAX_PENDING_CHUNK_COUNT) {
             long waitNanos = assignedBoundary > boundary ? Math.min(timeoutNanos, REQUEST_POLL_NANOS) : timeoutNanos;
-            fetchRecords(chunks.isEmpty() ? waitNanos : 0);
+            try {
+                fetchRecords(chunks.isEmpty() ? waitNanos : 0);
+            } catch (AustralisException exception) {
+                // The next run detects a truncation from the end of the fetched records.
+                if (exception.getCause() instanceof LogTruncationException) {
+                    boolean _ = consumer.tryCommitOffsets(collectOffsets());
+                }
+                throw exception;
+            }
         }
         PartitionReader.PendingChunk chunk = chunks.pollFirst();
         Batch rows = chunk == null ? Batch.EMPTY : chunk.takeRows(rejections);
@@ -300,9 +312,30 @@ final class KafkaFeed implements RowFeed {
         });
     }
 
+    /** Kafka may have been down for as long as no agent has read it, unless each partition still has the leader of its last record. */
+    private void recordDowntime() throws InterruptedException {
+        if (input.boundaries().maxLagNanos() == null) {
+            return;
+        }
+        Map<TopicPartition, Integer> epochs = probe.probeLeaderEpochs(readers.keySet());
+        long clockBoundary = input.boundaries().computeClockBoundary();
+        readers.forEach((partition, reader) -> {
+            PartitionCheckpoint start = reader.cursor.getStart();
+            boolean hasSameLeader =
+                    start.fetchEnd() != null && start.fetchEnd().leaderEpoch() == epochs.getOrDefault(partition, -1);
+            if (start.acknowledgedTime() != Timestamps.BEGINNING && !hasSameLeader) {
+                outages.recordOutage(
+                        clockBoundary - Math.clamp(start.acknowledgedTime(), 0, clockBoundary), System.nanoTime());
+            }
+        });
+    }
+
     private void fetchRecords(long timeoutNanos) throws InterruptedException {
         readers.forEach((partition, reader) -> consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader)));
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
+        records.nextOffsets()
+                .forEach((partition, next) ->
+                        Objects.requireNonNull(readers.get(partition)).cursor.recordFetch(next));
         readers.forEach((partition, reader) -> {
             reader.submitRecords(records.records(partition));
             reader.submitPosition(consumer.findPosition(partition));
@@ -361,6 +394,7 @@ final class KafkaFeed implements RowFeed {
         if (probe.probeHighWatermarks(readers.keySet()).isEmpty()) {
             return;
         }
+        boolean _ = probe.tryVerifyCleanupPolicy(TopicProbe.TIMEOUT);
         List<String> slowest = readers.entrySet().stream()
                 .filter(entry -> entry.getValue().cursor.getBoundary() <= boundary)
                 .map(entry -> entry.getKey().toString())

@@ -3,6 +3,7 @@ package org.australis.connectors.kafka;
 import java.util.function.Consumer;
 import org.australis.connectors.ingest.BoundaryOptions;
 import org.australis.connectors.ingest.ChunkFilter;
+import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.ingest.RowFeed;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.MessageConverter;
@@ -32,6 +33,15 @@ public record KafkaInput(
                 this,
                 exitsAtEnd && !declaresEnd && layout.marker() != null,
                 MessageConverter.createFactory(topic, table, layout, streams),
-                () -> boundaries.createFilter(table, layout, chunkFilter));
+                () -> createFilter(table, layout, chunkFilter));
+    }
+
+    /** After an outage, producers that share a partition deliver their backlogs in any order. So with only {@code --max-lag}, the clock leads. */
+    private DisorderFilter createFilter(TableDefinition table, InputLayout layout, ChunkFilter chunkFilter) {
+        DisorderFilter filter = boundaries.createFilter(table, layout, chunkFilter);
+        if (boundaries.maxLagNanos() != null && boundaries.maxDisorderNanos() == null) {
+            filter.deferRows();
+        }
+        return filter;
     }
 }

@@ -7,8 +7,8 @@ import org.australis.core.time.Timestamps;
  * a topic that answers again is not complete until they have reconnected.
  */
 final class OutageTracker {
-    /** The default of {@code reconnect.backoff.max.ms} in librdkafka. That of the Java client is 1 s. */
-    private static final long MAX_RECONNECT_NANOS = 10 * Timestamps.SECOND;
+    /** The default of {@code delivery.timeout.ms}. A Java producer that is disconnected for longer fails its records itself. */
+    private static final long MAX_RECONNECT_NANOS = 120 * Timestamps.SECOND;
 
     private final long maxLagNanos;
     private long answerNanos;
@@ -25,6 +25,13 @@ final class OutageTracker {
         suspensionEndNanos = nowNanos + maxLagNanos;
     }
 
+    /** Records that an outage of up to {@code durationNanos} may have ended at {@code nowNanos}. */
+    synchronized void recordOutage(long durationNanos, long nowNanos) {
+        // An exponential backoff is at most as long as the outage.
+        long suspensionNanos = Math.min(durationNanos, MAX_RECONNECT_NANOS) + maxLagNanos;
+        suspensionEndNanos = nowNanos + Math.max(suspensionNanos, suspensionEndNanos - nowNanos);
+    }
+
     /** Records one of the requests between two calls of {@link #recordAnswer}, whose round trips may add up to more than the timeout. */
     synchronized void recordRequest(boolean hasSucceeded, long nowNanos) {
         hasInterruption |= !hasSucceeded || nowNanos - requestEndNanos > TopicProbe.TIMEOUT.toNanos();
@@ -37,9 +44,7 @@ final class OutageTracker {
         long gapNanos = nowNanos - answerNanos;
         answerNanos = nowNanos;
         if (hasInterruption && gapNanos > TopicProbe.TIMEOUT.toNanos()) {
-            // An exponential backoff is at most as long as the outage.
-            long durationNanos = Math.min(gapNanos, MAX_RECONNECT_NANOS) + maxLagNanos;
-            suspensionEndNanos = nowNanos + Math.max(durationNanos, suspensionEndNanos - nowNanos);
+            recordOutage(gapNanos, nowNanos);
         }
         hasInterruption = false;
         return nowNanos - suspensionEndNanos >= 0;

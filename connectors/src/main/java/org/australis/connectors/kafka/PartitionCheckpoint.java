@@ -11,6 +11,7 @@ import org.apache.kafka.common.Uuid;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where reading a partition resumes. It is stored as the group's committed offset and its metadata.
@@ -18,7 +19,8 @@ import org.australis.core.value.Values;
  * @param position every row before its offset is acknowledged
  * @param readOffset a row before it whose time is before {@code acknowledgedTime} is acknowledged too; a later one is late
  * @param clockBoundaries those of {@code --max-lag} on which an unacknowledged segment may depend, in offset order
- * @param originOffset the offset from which the group has read the partition without a gap
+ * @param originOffset the offset from which the group has read the partition without a gap. After a truncation it is any greater number.
+ * @param fetchEnd the furthest that the group has fetched, or null if that is unknown
  */
 record PartitionCheckpoint(
         Position position,
@@ -26,11 +28,12 @@ record PartitionCheckpoint(
         long acknowledgedTime,
         List<ClockBoundary> clockBoundaries,
         List<FutureRange> futureRanges,
-        long originOffset) {
+        long originOffset,
+        @Nullable LogEnd fetchEnd) {
     private static final String FORMAT_NAME = "australis/";
 
-    /** Version 1 has no clock boundaries, and version 2 no origin. */
-    private static final String FORMAT = FORMAT_NAME + "3";
+    /** Version 1 has no clock boundaries, version 2 no origin, and version 3 no end of the fetched records. */
+    private static final String FORMAT = FORMAT_NAME + "4";
 
     private static final Pattern TOPIC_ID_SUFFIX = Pattern.compile("#([-\\w]{22})$");
 
@@ -43,14 +46,27 @@ record PartitionCheckpoint(
     /** An offset, and the state of the disorder filter before the record that has it. */
     record Position(long offset, long latestTime, long boundary) {}
 
+    /** The offset after a batch of records, and the leader epoch of that batch. */
+    record LogEnd(long offset, int leaderEpoch) {}
+
     static PartitionCheckpoint createAt(long offset) {
+        return createAt(offset, offset);
+    }
+
+    /** Returns the checkpoint after a gap, for a log whose fetched records from {@code offset} on are gone. */
+    PartitionCheckpoint restartAt(long offset) {
+        return createAt(offset, Math.max(originOffset, readOffset) + 1);
+    }
+
+    private static PartitionCheckpoint createAt(long offset, long originOffset) {
         return new PartitionCheckpoint(
                 new Position(offset, Timestamps.BEGINNING, Timestamps.BEGINNING),
                 offset,
                 Timestamps.BEGINNING,
                 List.of(),
                 List.of(),
-                offset);
+                originOffset,
+                null);
     }
 
     /** A run may commit to a new topic of the same name before it detects the change. */
@@ -68,7 +84,8 @@ record PartitionCheckpoint(
         if (!metadata.startsWith(FORMAT_NAME)) {
             return createAt(committed.offset());
         }
-        if (!metadata.matches(FORMAT_NAME + "[123]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+)?")) {
+        if (!metadata.matches(
+                FORMAT_NAME + "[1234]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+(@\\d+@\\d+)?)?")) {
             throw AustralisException.corrupt("the committed offset has the metadata " + Values.quoteText(metadata)
                     + "; expected the format " + FORMAT);
         }
@@ -94,7 +111,10 @@ record PartitionCheckpoint(
                 fields[3],
                 clockBoundaries,
                 futureRanges,
-                stateAndOrigin.length > 1 ? Long.parseLong(stateAndOrigin[1]) : 0);
+                stateAndOrigin.length > 1 ? Long.parseLong(stateAndOrigin[1]) : 0,
+                stateAndOrigin.length > 2
+                        ? new LogEnd(Long.parseLong(stateAndOrigin[2]), Integer.parseInt(stateAndOrigin[3]))
+                        : null);
     }
 
     OffsetAndMetadata encodeOffset(Uuid topicId) {
@@ -109,6 +129,8 @@ record PartitionCheckpoint(
                                 .map(range ->
                                         ";" + range.firstOffset() + " " + range.lastOffset() + " " + range.minTime())
                                 .collect(Collectors.joining())
-                        + "@" + originOffset + (topicId.equals(Uuid.ZERO_UUID) ? "" : "#" + topicId));
+                        + "@" + originOffset
+                        + (fetchEnd == null ? "" : "@" + fetchEnd.offset() + "@" + fetchEnd.leaderEpoch())
+                        + (topicId.equals(Uuid.ZERO_UUID) ? "" : "#" + topicId));
     }
 }

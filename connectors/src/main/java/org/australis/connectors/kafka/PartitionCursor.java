@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
@@ -15,12 +16,16 @@ import org.australis.connectors.kafka.PartitionCheckpoint.ClockBoundary;
 import org.australis.connectors.kafka.PartitionCheckpoint.Position;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of one partition. Each has its own disorder filter, so whether a row is late does not depend on how the
  * partitions interleave, and a restarted ingest builds the same rows for each span.
  */
 final class PartitionCursor {
+    /** The offsets of one batch of {@link DisorderFilter#endBatch}. No chunk may span two, so that a replay rejects the same rows. */
+    static final long BATCH_OFFSET_COUNT = 50_000;
+
     private static final String RESTORED_ORIGIN = "an earlier run";
 
     /** With the {@link FutureRecords}, that many fit Kafka's default {@code offset.metadata.max.bytes} of 4096. */
@@ -40,12 +45,14 @@ final class PartitionCursor {
     private boolean hasRejectedSinceClockBoundary;
     private Position acknowledgedPosition;
     private long offset;
+    private PartitionCheckpoint.@Nullable LogEnd fetchEnd;
 
     PartitionCursor(DisorderFilter filter, PartitionCheckpoint start) {
         this.filter = filter;
         this.start = start;
         pendingClockBoundaries = new ArrayDeque<>(start.clockBoundaries());
         futureRecords = new FutureRecords(start.futureRanges());
+        fetchEnd = start.fetchEnd();
         acknowledgedPosition = start.position();
         offset = acknowledgedPosition.offset();
         filter.restoreTimes(acknowledgedPosition.latestTime(), acknowledgedPosition.boundary());
@@ -78,6 +85,14 @@ final class PartitionCursor {
 
     long getOffset() {
         return offset;
+    }
+
+    /** Records the position of the consumer after a fetch. */
+    void recordFetch(OffsetAndMetadata next) {
+        if (next.leaderEpoch().isPresent() && (fetchEnd == null || next.offset() > fetchEnd.offset())) {
+            fetchEnd = new PartitionCheckpoint.LogEnd(
+                    next.offset(), next.leaderEpoch().get());
+        }
     }
 
     /** Returns whether the last chunk needs a committed checkpoint before the boundary advances. */
@@ -125,6 +140,10 @@ final class PartitionCursor {
         if (offset >= start.readOffset()) {
             filter.advanceBoundary(start.acknowledgedTime(), RESTORED_ORIGIN);
         }
+        long endedBatchCount = Math.ceilDiv(nextOffset, BATCH_OFFSET_COUNT) - Math.ceilDiv(offset, BATCH_OFFSET_COUNT);
+        for (int index = 0; index < Math.min(endedBatchCount, 2); index++) {
+            filter.endBatch();
+        }
         Set<Long> rejectedOffsets = new HashSet<>();
         Batch rows = filter.filterRows(
                 offset < start.readOffset() ? futureRecords.rejectEarlierRecords(chunk) : chunk,
@@ -166,7 +185,8 @@ final class PartitionCursor {
                 Stream.concat(appliedClockBoundaries.stream(), pendingClockBoundaries.stream())
                         .toList(),
                 futureRecords.trimRanges(acknowledgedPosition.offset()),
-                start.originOffset());
+                start.originOffset(),
+                fetchEnd);
     }
 
     /** A producer may set any timestamp, so one that is not after the boundary is ignored. */

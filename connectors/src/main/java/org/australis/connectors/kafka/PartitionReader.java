@@ -75,7 +75,11 @@ final class PartitionReader {
             }
             byte[] value = Objects.requireNonNullElse(record.value(), TOMBSTONE);
             boolean isMarker = converter.isMarker(value);
+            boolean beginsBatch = !offsets.isEmpty()
+                    && offsets.topLong() / PartitionCursor.BATCH_OFFSET_COUNT
+                            < record.offset() / PartitionCursor.BATCH_OFFSET_COUNT;
             if (isMarker
+                    || beginsBatch
                     || isClockBoundaryDue(record.offset())
                     || (submittedOffset < cursor.getReplayEnd() && record.offset() >= cursor.getReplayEnd())) {
                 submitValues(values, offsets, recordTimes);

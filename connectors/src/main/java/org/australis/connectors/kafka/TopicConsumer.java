@@ -5,11 +5,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.PartitionInfo;
@@ -49,7 +52,8 @@ final class TopicConsumer implements AutoCloseable {
         }
         Map<TopicPartition, OffsetAndMetadata> committedOffsets = consumer.committed(newPartitions);
         Map<TopicPartition, PartitionCheckpoint> checkpoints = new HashMap<>();
-        consumer.beginningOffsets(newPartitions).forEach((partition, firstOffset) -> {
+        Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(newPartitions);
+        firstOffsets.forEach((partition, firstOffset) -> {
             OffsetAndMetadata committed = committedOffsets.get(partition);
             if (committed != null && PartitionCheckpoint.isOfOtherTopic(committed, topicId)) {
                 committed = null;
@@ -69,7 +73,33 @@ final class TopicConsumer implements AutoCloseable {
         consumer.assign(partitions);
         checkpoints.forEach(
                 (partition, start) -> consumer.seek(partition, start.position().offset()));
+        checkpoints.replaceAll((partition, start) ->
+                validateCheckpoint(partition, start, Objects.requireNonNull(firstOffsets.get(partition))));
         return checkpoints;
+    }
+
+    /** Seeks to where a partition resumes. After an unclean election or a power loss, its log may have other records at the fetched offsets. */
+    private PartitionCheckpoint validateCheckpoint(
+            TopicPartition partition, PartitionCheckpoint start, long firstOffset) {
+        PartitionCheckpoint.LogEnd end = start.fetchEnd();
+        if (end == null) {
+            return start;
+        }
+        Optional<Integer> epoch = Optional.of(end.leaderEpoch());
+        try {
+            consumer.seek(partition, new OffsetAndMetadata(end.offset(), epoch, ""));
+            consumer.position(partition);
+            consumer.seek(partition, new OffsetAndMetadata(start.position().offset(), epoch, ""));
+            return start;
+        } catch (LogTruncationException exception) {
+            OffsetAndMetadata divergence = exception.divergentOffsets().get(partition);
+            long offset = Math.max(firstOffset, divergence == null ? 0 : divergence.offset());
+            input.messages()
+                    .accept("Kafka has lost the records of " + partition + " from offset " + offset + " to "
+                            + end.offset());
+            consumer.seek(partition, offset);
+            return start.restartAt(offset);
+        }
     }
 
     static List<TopicPartition> listPartitions(KafkaConsumer<?, ?> consumer, String topic) {

@@ -9,12 +9,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
@@ -28,6 +30,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.australis.core.AustralisException;
 
 /** Asks the brokers for what a consumer of committed records, with its cached metadata, cannot see. */
 final class TopicProbe implements AutoCloseable {
@@ -109,18 +112,44 @@ final class TopicProbe implements AutoCloseable {
         return minInSyncCount == Integer.MAX_VALUE || hasEnoughReplicas(minInSyncCount);
     }
 
+    /** Throws if the topic is compacted, since an offset without a record may then have had a row. Returns false if the brokers do not answer. */
+    boolean tryVerifyCleanupPolicy(Duration timeout) throws InterruptedException {
+        KafkaFuture<String> request = requestSetting(TopicConfig.CLEANUP_POLICY_CONFIG, timeout);
+        if (!isAnswered(request)) {
+            return false;
+        }
+        if (!request.isCompletedExceptionally()
+                && waitForResult(request).orElseThrow().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+            throw AustralisException.invalid("Kafka topic '" + input.topic()
+                    + "' is compacted, which deletes unread rows without a trace; set its cleanup.policy to delete");
+        }
+        return true;
+    }
+
+    /** Returns the partitions' current leader epochs, as far as the brokers report them soon. */
+    Map<TopicPartition, Integer> probeLeaderEpochs(Set<TopicPartition> partitions) throws InterruptedException {
+        ListOffsetsOptions options =
+                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
+        return waitForResult(requestLogEnds(
+                        partitions, options, end -> end.leaderEpoch().orElse(-1)))
+                .orElse(Map.of());
+    }
+
     /** Returns true if the brokers do not disclose {@code min.insync.replicas}. */
     private boolean hasEnoughReplicas(int inSyncCount) throws InterruptedException {
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, input.topic());
-        KafkaFuture<Boolean> request = admin.describeConfigs(
-                        List.of(resource), new DescribeConfigsOptions().timeoutMs((int) TIMEOUT.toMillis()))
-                .all()
-                .thenApply(configs -> inSyncCount
-                        >= Integer.parseInt(Objects.requireNonNull(configs.get(resource))
-                                .get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
-                                .value()));
+        KafkaFuture<Boolean> request = requestSetting(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, TIMEOUT)
+                .thenApply(value -> inSyncCount >= Integer.parseInt(value));
         return isAnswered(request)
                 && (request.isCompletedExceptionally() || waitForResult(request).orElseThrow());
+    }
+
+    private KafkaFuture<String> requestSetting(String name, Duration timeout) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, input.topic());
+        return admin.describeConfigs(
+                        List.of(resource), new DescribeConfigsOptions().timeoutMs((int) timeout.toMillis()))
+                .all()
+                .thenApply(configs ->
+                        Objects.requireNonNull(configs.get(resource)).get(name).value());
     }
 
     /** A refusal is an answer too. */
@@ -166,12 +195,16 @@ final class TopicProbe implements AutoCloseable {
 
     private KafkaFuture<Map<TopicPartition, Long>> requestOffsets(
             Set<TopicPartition> partitions, ListOffsetsOptions options) {
+        return requestLogEnds(partitions, options, ListOffsetsResultInfo::offset);
+    }
+
+    private <T> KafkaFuture<Map<TopicPartition, T>> requestLogEnds(
+            Set<TopicPartition> partitions, ListOffsetsOptions options, Function<ListOffsetsResultInfo, T> field) {
         return admin.listOffsets(
                         partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
                         options)
                 .all()
                 .thenApply(results -> results.entrySet().stream()
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey, result -> result.getValue().offset())));
+                        .collect(Collectors.toMap(Map.Entry::getKey, result -> field.apply(result.getValue()))));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageTrackerTest {
     private final OutageTracker tracker = new OutageTracker(5 * Timestamps.SECOND, 0);
@@ -12,7 +13,7 @@ class OutageTrackerTest {
     void theClockWaitsForProducersAtTheStartAndAfterAnOutage() {
         assertThat(findFirstClockSecond(0)).isEqualTo(5);
         assertThat(findFirstClockSecond(8)).isEqualTo(8 + 3 + 5);
-        assertThat(findFirstClockSecond(100)).isEqualTo(100 + 10 + 5);
+        assertThat(findFirstClockSecond(100)).isEqualTo(100 + 84 + 5);
     }
 
     @Test
@@ -28,10 +29,18 @@ class OutageTrackerTest {
         return tracker.recordAnswer(toSecond * Timestamps.SECOND);
     }
 
-    /** A producer with {@code reconnect.backoff.max.ms=30000} delivers its backlog up to 30 s after the outage. */
+    /** A producer with an exponential backoff delivers its backlog up to the length of the outage after it. */
     @Test
-    void theClockWaitsAtMostTenSecondsPlusTheLag() {
-        assertThat(findFirstClockSecond(100)).isEqualTo(100 + 10 + 5);
+    void theClockWaitsForTheLengthOfTheOutageUpToTheDeliveryTimeout() {
+        assertThat(findFirstClockSecond(30)).isEqualTo(30 + 30 + 5);
+        assertThat(findFirstClockSecond(1000)).isEqualTo(1000 + 120 + 5);
+    }
+
+    /** Until it reconnects, such a producer looks like one without rows. */
+    @Test
+    @ExpectedToFail(value = "U2", withExceptions = AssertionError.class)
+    void theClockWaitsForAProducerWhoseBackoffExceedsTheOutage() {
+        assertThat(findFirstClockSecond(10)).isGreaterThan(10 + 60);
     }
 
     /** Kafka answers once per second from {@code firstSecond} on. */

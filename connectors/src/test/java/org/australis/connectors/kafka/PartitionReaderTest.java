@@ -23,6 +23,7 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.australis.connectors.ingest.BoundaryOptions;
 import org.australis.connectors.ingest.ChunkFilter;
+import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.MessageConverter;
 import org.australis.connectors.input.RowChunk;
@@ -34,6 +35,8 @@ import org.australis.core.time.Timestamps;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts a partition from its checkpoints, with other fetch sizes each time. */
 class PartitionReaderTest {
@@ -43,6 +46,8 @@ class PartitionReaderTest {
             .definition();
     private static final InputLayout LAYOUT = InputLayout.fromOptions(TABLE, Map.of());
     private static final int RECORD_COUNT = 300;
+
+    private boolean defersRows;
 
     /** The row numbers that a run has accepted, with their times, and the checkpoint of its last acknowledgement. */
     private record Run(Map<Integer, Long> timesByRow, PartitionCheckpoint checkpoint) {}
@@ -93,8 +98,10 @@ class PartitionReaderTest {
         assertThat(boundaries).containsExactly(9L, 9L, 11L, 199L);
     }
 
-    @Test
-    void everyRowIsAcknowledgedOnceOrRejectedAsInARunWithoutCrashes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyRowIsAcknowledgedOnceOrRejectedAsInARunWithoutCrashes(boolean defersRows) {
+        this.defersRows = defersRows;
         for (int seed = 0; seed < 100; seed++) {
             Random random = new Random(seed);
             List<ConsumerRecord<byte[], byte[]>> records = createRecords(random);
@@ -125,16 +132,18 @@ class PartitionReaderTest {
         }
     }
 
-    private static Run readRecords(
+    private Run readRecords(
             List<ConsumerRecord<byte[], byte[]>> records,
             PartitionCheckpoint start,
             Random random,
             Set<Long> lateOffsets) {
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
-        PartitionCursor cursor = new PartitionCursor(
-                new BoundaryOptions(Duration.ofSeconds(10).toNanos(), null, 1)
-                        .createFilter(TABLE, LAYOUT, chunk -> chunk),
-                start);
+        DisorderFilter filter = new BoundaryOptions(Duration.ofSeconds(10).toNanos(), null, 1)
+                .createFilter(TABLE, LAYOUT, chunk -> chunk);
+        if (defersRows) {
+            filter.deferRows();
+        }
+        PartitionCursor cursor = new PartitionCursor(filter, start);
         PartitionReader reader = new PartitionReader(
                 cursor,
                 MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
@@ -157,7 +166,7 @@ class PartitionReaderTest {
     }
 
     /** Offsets have gaps, and some rows are behind a marker or beyond the disorder limit. */
-    private static List<ConsumerRecord<byte[], byte[]>> createRecords(Random random) {
+    private List<ConsumerRecord<byte[], byte[]>> createRecords(Random random) {
         return IntStream.range(0, RECORD_COUNT)
                 .mapToObj(index -> {
                     Instant time = Instant.ofEpochSecond(index - random.nextInt(16));
@@ -166,7 +175,8 @@ class PartitionReaderTest {
                     return new ConsumerRecord<>(
                             "t",
                             0,
-                            2L * index + random.nextInt(2),
+                            (2L * index + random.nextInt(2))
+                                    * (defersRows ? PartitionCursor.BATCH_OFFSET_COUNT / 5 : 1),
                             new byte[0],
                             value.getBytes(StandardCharsets.UTF_8));
                 })

@@ -1,0 +1,99 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cli.KafkaInputTest.formatJson;
+
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code ingest --topic} declares no span complete whose records Kafka has lost, or whose producers may still have them. */
+@Timeout(300)
+class KafkaLossTest extends SingleNodeFixture {
+    private static KafkaBroker broker;
+
+    @BeforeAll
+    static void startBroker() throws Exception {
+        broker = new KafkaBroker(directory.resolve("kafka"));
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        broker.close();
+    }
+
+    @Test
+    void aCompactedTopicIsRefused() throws Exception {
+        createTable("compacted", 1);
+        broker.createTopic(new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact,delete")));
+        runCommand(createCommand("compacted", "--exit-at-end")).assertFailure("is compacted");
+    }
+
+    @Test
+    void theRecordsThatReplaceLostOnesAreReadAfterAGap() throws Exception {
+        createTableAndTopic("truncated", 1);
+        sendValues("truncated", formatJson(1, 1), formatJson(2, 1));
+        runCommand(createCommand("truncated", "--exit-at-end")).assertSuccess();
+        broker.crashAndLoseRecords("truncated");
+        sendValues("truncated", formatJson(4, 1), formatJson(6, 1), formatJson(8, 1));
+        runCommand(createCommand("truncated", "--exit-at-end", "--on-gap=abandon", "--close"))
+                .assertSuccess();
+        assertThat(readRecord("truncated")).isEqualTo("1,11,1 1,11,2 1,11,6 1,11,8");
+        assertThat(listStatuses("truncated").getFirst().abandonedSpans()).hasSize(1);
+    }
+
+    @Test
+    void theBacklogOfOneProducerMakesNoRowOfAnotherLate() throws Exception {
+        createTableAndTopic("merged", 1);
+        sendValues("merged", formatJson(1, 1), formatJson(8, 1), formatJson(2, 1), formatJson(7, 1));
+        try (CommandProcess agent = startCommand(createCommand("merged", "--max-lag=1s"))) {
+            agent.waitForOutput("acknowledged 4");
+            assertThat(readRecordUntil("merged", 9)).isEqualTo("1,11,1 1,11,2 1,11,7 1,11,8");
+        }
+    }
+
+    /** The group's boundary is old, so the clock is suspended for two minutes. */
+    @Test
+    void anAgentThatRestartsWithItsBrokerWaitsForTheProducers() throws Exception {
+        createTableAndTopic("rebooted", 1);
+        sendValues("rebooted", formatJson(1, 1));
+        runCommand(createCommand("rebooted", "--exit-at-end")).assertSuccess();
+        broker.crashAndRestart();
+        try (CommandProcess agent = startCommand(createCommand("rebooted", "--max-lag=100ms"))) {
+            agent.waitForOutput("rows read 0");
+            sendValues("rebooted", formatJson(2, 1));
+            agent.waitForOutput("rows read 1");
+            assertThat(listStatuses("rebooted").getFirst().liveFrontier())
+                    .isLessThan(GapTest.createSpan(2, 3).to());
+        }
+    }
+
+    @Test
+    void aRestartAdvancesAQuietStreamOfTheEarlierRun() throws Exception {
+        createTableAndTopic("quiet", 1, 2);
+        sendValues("quiet", formatJson(1, 2), formatJson(2, 1));
+        runCommand(createCommand("quiet", "--exit-at-end")).assertSuccess();
+        sendValues("quiet", formatJson(8, 1));
+        assertThat(runCommand(createCommand("quiet", "--exit-at-end"))
+                        .assertSuccess()
+                        .errors())
+                .contains("advanced 2 of");
+        assertThat(readRecordUntil("quiet", 8)).isEqualTo("2,12,1 1,11,2");
+    }
+
+    private static void createTableAndTopic(String name, int... streams) throws Exception {
+        createTable(name, streams);
+        broker.createTopic(name, 1);
+    }
+
+    private static Object[] createCommand(String name, String... options) {
+        return broker.createIngestCommand(name, options);
+    }
+
+    private static void sendValues(String topic, String... values) throws Exception {
+        broker.sendValues(topic, 0, values);
+    }
+}

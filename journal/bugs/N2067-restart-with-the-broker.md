@@ -1,0 +1,13 @@
+# N2067: An agent that restarted with its broker did not wait for the producers
+
+Status: fixed
+
+Found by the connectors tester, a model, on real processes. Up to half of the rows were late.
+
+**Cause.** At a start, `--max-lag` was suspended only for the lag.
+
+**Fix.** The age of the group's boundary counts as an outage, unless each partition still has the leader epoch of its last record.
+
+**Costs.** A restart beside a quiet partition delays the boundary by its downtime, at most 2 minutes.
+
+**Tests.** `KafkaLossTest.anAgentThatRestartsWithItsBrokerWaitsForTheProducers`.
