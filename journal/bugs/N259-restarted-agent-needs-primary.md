@@ -15,3 +15,5 @@ source would need segments that it sends only as live copies and discards at a c
 Admission by a standby was examined and not built either: the new spans that follow it would be spooled, and a primary would commit them even after refusing the repeated ones.
 
 **Tests.** `RestartedRegionTest.restartedAgentGetsTheStatusOfItsStreams`. `.repeatedInputOfARestartedAgentIsAdmitted` is expected to fail.
+
+**Narrowed** by [N2117](N2117-restart-in-a-split.md). A followed file with a spool, a pipe or socket that continues, and a topic wait for no admission. It remains for a new input that repeats committed rows, which only a primary can compare.

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.australis.core.config.ClusterConfig;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.Directories;
@@ -17,6 +18,8 @@ import org.australis.testkit.LoopbackPorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent that restarts while its partition logs segments but cannot commit them, as during a split. */
 @Timeout(90)
@@ -44,6 +47,34 @@ class UncommittedRestartTest {
                     SingleNodeFixture.appendText(file, "2026-01-0" + day + "\n");
                     agent.waitForOutput("rows read " + (day - 2) + ", sent " + (day - 2) + ", acknowledged 0");
                 }
+            }
+        }
+    }
+
+    /** The remote member of stream 1 is in only one of these regions, so in the other that stream has no status. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRegionThatDoesNotAnswerBlocksNoOtherStream(int localIndex, @TempDir Path directory) throws Exception {
+        ClusterDirectory cluster = createCluster(directory, List.of("r0", "r1", "r2"));
+        Path file = Files.writeString(directory.resolve("live.csv"), "ts,id\n2026-01-01,1\n2026-01-02,2\n");
+        Object[] command = {
+            "ingest", "t", file, "--follow", "--all-streams", "--region=r" + localIndex, "--cluster", directory
+        };
+        try (NodeServer _ = NodeServer.start(cluster, "n" + localIndex)) {
+            try (NodeServer _ = NodeServer.start(cluster, "n0");
+                    NodeServer _ = NodeServer.start(cluster, "n" + (3 - localIndex))) {
+                String sql = "CREATE TABLE t (ts TIMESTAMP(6), id INT) WITH (stream_column = 'id');"
+                        + " CREATE STREAM '1' INTO t WITH (region = 'r0'); CREATE STREAM '2' INTO t WITH (region = 'r"
+                        + localIndex + "')";
+                CommandResult.runCommand("sql", "--cluster", directory, "-e", sql)
+                        .assertSuccess();
+                try (CommandProcess agent = new CommandProcess(directory, Main.class, command)) {
+                    agent.waitForOutput("acknowledged 1");
+                }
+            }
+            SingleNodeFixture.appendText(file, "2026-01-03,2\n");
+            try (CommandProcess agent = new CommandProcess(directory, Main.class, command)) {
+                agent.waitForOutput("rows read 1, sent 1");
             }
         }
     }
@@ -101,13 +132,22 @@ class UncommittedRestartTest {
     }
 
     private static ClusterDirectory createCluster(Path directory) throws IOException {
-        Iterator<Integer> ports = LoopbackPorts.findFreePorts(4).iterator();
-        List<String> names = List.of("n0", "n1");
+        return createCluster(directory, List.of("r01", "r01"));
+    }
+
+    /** Node nI is in the region of index I. */
+    private static ClusterDirectory createCluster(Path directory, List<String> regions) throws IOException {
+        Iterator<Integer> ports =
+                LoopbackPorts.findFreePorts(2 * regions.size()).iterator();
         ClusterDirectory cluster = new ClusterDirectory(directory);
         cluster.write(new ClusterConfig(
-                names.stream()
-                        .map(name -> new ClusterConfig.Node(
-                                name, "r01", "127.0.0.1", ports.next(), "http://127.0.0.1:" + ports.next()))
+                IntStream.range(0, regions.size())
+                        .mapToObj(index -> new ClusterConfig.Node(
+                                "n" + index,
+                                regions.get(index),
+                                "127.0.0.1",
+                                ports.next(),
+                                "http://127.0.0.1:" + ports.next()))
                         .toList(),
                 List.of("n1"),
                 Map.of()));

@@ -133,7 +133,8 @@ final class Continuity {
         boolean isCompared = overlap == Overlap.REPEAT && !options.skipsCommittedSpans();
         boolean followsEmptySpan = point.history().emptySpans().stream().anyMatch(span -> span.to() == start);
         // A row within --max-disorder of the start may have been written after a row that the stream lacks.
-        boolean precedesAllRows = mode.isFinite() || Timestamps.add(earliestRowTime, maxDisorderNanos) < start
+        boolean precedesAllRows = mode.isFinite()
+                || Timestamps.add(earliestRowTime, maxDisorderNanos) < start
                 || maxDisorderNanos == Timestamps.END
                 || earlierInputStarts.contains(earliestRowTime)
                 || options.overlap() == Overlap.REPEAT;
@@ -153,14 +154,18 @@ final class Continuity {
             long from = mode == Mode.FILES && startBoundary != Timestamps.END ? startBoundary : completeFrom;
             return Math.min(options.completeFrom(), needsRow ? Math.max(from, earliestRowTime) : from);
         }
-        if ((inputId != null && inputId.equals(point.history().inputId()))
-                || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd())) {
+        if (hasExtendedStream(point) || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd())) {
             return start;
         }
         long provenFrom = Math.min(options.completeFrom(), Math.min(completeFrom, inputEnd));
         boolean isDeclared = declaresGapsEmpty || options.isCompleteFromBoundary() || (point.isUnused() && !followsGap);
         long declaredFrom = Math.max(point.sentEnd(), Math.min(point.gapEnd(), finalBoundary));
         return isDeclared ? Math.min(provenFrom, declaredFrom) : provenFrom;
+    }
+
+    /** Returns whether an earlier run of this input has set the boundary of a stream. */
+    boolean hasExtendedStream(ResumePoint point) {
+        return inputId != null && inputId.equals(point.history().inputId());
     }
 
     /** Returns the first time from {@code time} on that is in no span whose rows the input has lost. */

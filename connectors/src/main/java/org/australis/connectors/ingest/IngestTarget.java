@@ -6,12 +6,15 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
@@ -40,6 +43,9 @@ final class IngestTarget {
     private volatile long nodeClockOffset = Timestamps.fromInstant(Instant.now()) - System.nanoTime();
     private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
     private final Map<String, StreamStatus> statuses = new ConcurrentHashMap<>();
+    /** The regions of the streams in the last answer. */
+    private final Set<String> answeringRegions = new HashSet<>();
+
     /** Each stream that was created before this time is known. */
     private long descriptionNanos = System.nanoTime();
 
@@ -150,8 +156,13 @@ final class IngestTarget {
                 });
     }
 
-    /** Waits until each of {@code streams} has a status. An earlier one serves if the cluster gives no current one. */
-    void refreshStatuses(List<StreamDescription> streams) throws InterruptedException {
+    /**
+     * Waits until each of {@code streams} has a status. An earlier one serves if the cluster gives no current one. {@code substitutes}
+     * may supply one for a stream whose region does not answer while another does, so that a split blocks no reachable stream.
+     */
+    void refreshStatuses(
+            List<StreamDescription> streams, Function<StreamDescription, @Nullable StreamStatus> substitutes)
+            throws InterruptedException {
         try {
             fetchStatuses();
         } catch (AustralisException exception) {
@@ -160,13 +171,13 @@ final class IngestTarget {
             }
         }
         for (StreamDescription stream : streams) {
-            if (!statuses.containsKey(stream.name())) {
-                retryCall(() -> fetchStatus(stream));
+            if (findStatus(stream, substitutes) == null) {
+                retryCall(() -> fetchStatus(stream, substitutes));
             }
         }
     }
 
-    /** Returns the last status that {@link #refreshStatuses(List)} has fetched. */
+    /** Returns the last status that {@link #refreshStatuses(List, Function)} has fetched. */
     StreamStatus getStatus(String stream) {
         return Objects.requireNonNull(statuses.get(stream));
     }
@@ -220,15 +231,27 @@ final class IngestTarget {
     }
 
     private Map<String, StreamStatus> fetchStatuses() {
+        answeringRegions.clear();
         client.getStatus().streams().stream()
                 .filter(status -> status.table().equals(getTable().name())
                         && !status.state().equals("unknown"))
-                .forEach(status -> statuses.put(status.name(), status));
+                .forEach(status -> {
+                    statuses.put(status.name(), status);
+                    answeringRegions.add(status.region());
+                });
         return statuses;
     }
 
-    private StreamStatus fetchStatus(StreamDescription stream) {
-        StreamStatus status = fetchStatuses().get(stream.name());
+    private @Nullable StreamStatus findStatus(
+            StreamDescription stream, Function<StreamDescription, @Nullable StreamStatus> substitutes) {
+        boolean isCutOff = !answeringRegions.isEmpty() && !answeringRegions.contains(stream.region());
+        return statuses.computeIfAbsent(stream.name(), _ -> isCutOff ? substitutes.apply(stream) : null);
+    }
+
+    private StreamStatus fetchStatus(
+            StreamDescription stream, Function<StreamDescription, @Nullable StreamStatus> substitutes) {
+        fetchStatuses();
+        StreamStatus status = findStatus(stream, substitutes);
         if (status == null) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,

@@ -25,7 +25,7 @@ final class SegmentCutter {
     /**
      * All rows of {@code streams} in {@code [from, to)}.
      *
-     * @param endsResend whether it holds the last committed span of a stream, after which the spans are new
+     * @param endsResend whether it holds the last span that another input has sent to a stream, after which the spans are new
      * @param isSkipped whether its span is present, and {@code --resume} continues although the cluster has other rows for it
      */
     record Segment(List<String> streams, long from, long to, Batch rows, boolean endsResend, boolean isSkipped) {}
@@ -211,7 +211,7 @@ final class SegmentCutter {
         return cursor.resumePoint.isPresent(time) ? Omission.UNCOMPARED : Omission.IN_GAP;
     }
 
-    private static Segment createSegment(Group group, Batch rows) {
+    private Segment createSegment(Group group, Batch rows) {
         Span span = group.span();
         return new Segment(
                 group.cursors().stream().map(cursor -> cursor.stream.name()).toList(),
@@ -219,6 +219,7 @@ final class SegmentCutter {
                 span.to(),
                 rows,
                 group.cursors().stream()
+                        .filter(cursor -> !continuity.hasExtendedStream(cursor.resumePoint))
                         .mapToLong(cursor -> cursor.resumePoint.boundary())
                         .anyMatch(boundary -> span.from() < boundary && boundary <= span.to()),
                 group.isSkipped());

@@ -119,6 +119,38 @@ final class SpoolRecovery implements AutoCloseable {
         return status.findLastBoundary() < Math.min(status.liveFrontier(), expectedBoundary);
     }
 
+    /**
+     * Returns what the history of a stream implies, or null if this machine has not sent to it.
+     *
+     * @param isCommitted whether the spans before the history's boundary count as committed
+     */
+    @Nullable
+    StreamStatus findStoredStatus(StreamDescription stream, boolean isCommitted) {
+        if (findSentBoundary(stream.name()) == Timestamps.BEGINNING) {
+            return null;
+        }
+        long boundary = boundaryFile.getHistory(stream.name()).boundary();
+        long frontier =
+                Math.max(stream.start(), isCommitted || boundary == Timestamps.END ? boundary : Timestamps.BEGINNING);
+        return new StreamStatus(
+                target.getTable().name(),
+                stream.name(),
+                stream.site(),
+                stream.region(),
+                "unknown",
+                frontier,
+                frontier,
+                List.of(),
+                List.of(),
+                0,
+                false,
+                0,
+                0,
+                Timestamps.BEGINNING,
+                Timestamps.BEGINNING,
+                Timestamps.BEGINNING);
+    }
+
     /** Combines the spools of an acquired stream with its history and its status. */
     ResumePoint resumeStream(StreamDescription description, @Nullable String ownInputId) {
         StreamStatus status = target.getStatus(description.name());

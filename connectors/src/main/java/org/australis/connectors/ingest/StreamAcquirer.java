@@ -16,6 +16,7 @@ import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,10 +212,10 @@ final class StreamAcquirer implements ChunkFilter {
             context.locks().retainLocks(Set.copyOf(lockedNames));
         }
         recovery.openSpools(lockedNames);
-        target.refreshStatuses(streams);
+        target.refreshStatuses(streams, this::findSubstituteStatus);
         while (lockedNames.stream().anyMatch(recovery::hasStaleStatus) && remainingRefreshCount-- > 0) {
             Thread.sleep(IngestTarget.RETRY_DELAY);
-            target.refreshStatuses(streams);
+            target.refreshStatuses(streams, this::findSubstituteStatus);
         }
         List<ResumePoint> points = streams.stream()
                 .map(stream -> recovery.resumeStream(stream, continuity.getInputId()))
@@ -233,6 +234,17 @@ final class StreamAcquirer implements ChunkFilter {
                     stream.name(), point, heldRows, options.continuity().overlap());
             acquiredStreams.add(stream.name());
         }
+    }
+
+    /**
+     * Input that continues where this machine has stopped needs no answer from the cluster, which still refuses whatever contradicts it.
+     * A topic has no spool, so it sends everything after its committed offsets again.
+     */
+    private @Nullable StreamStatus findSubstituteStatus(StreamDescription stream) {
+        boolean isTopic = options.mode() == IngestOptions.Mode.TOPIC;
+        boolean continuesSpool = options.writesSpool()
+                && (captureRecovery == null || !options.mode().mayEnd());
+        return isTopic || continuesSpool ? recovery.findStoredStatus(stream, !isTopic) : null;
     }
 
     /** An input that has extended a stream continues only itself. */
