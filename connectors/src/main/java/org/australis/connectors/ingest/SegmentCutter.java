@@ -153,7 +153,9 @@ final class SegmentCutter {
         cursors.sort(Comparator.comparing(cursor -> !sendsAllRows && cursor.resumePoint.isUnused()));
         for (StreamCursor cursor : cursors) {
             boolean wasExtending = cursor.isExtending();
-            for (Span span : skipsPresentSpans ? cursor.splitSpans(cursor.takeSpans(to)) : cursor.takeSpans(to)) {
+            // A followed file is read again after a refusal, which must not take its new rows out of the spool.
+            boolean splitsSpans = skipsPresentSpans || (mode == Mode.FOLLOWED_FILE && !wasExtending);
+            for (Span span : splitsSpans ? cursor.splitSpans(cursor.takeSpans(to)) : cursor.takeSpans(to)) {
                 boolean isSkipped = skipsPresentSpans && cursor.resumePoint.isPresent(span.from());
                 Group group = groups.computeIfAbsent(
                         new GroupKey(cursor.stream.region(), span, isSkipped),
