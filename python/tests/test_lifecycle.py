@@ -138,3 +138,9 @@ def test_refuses_a_locked_file_another_query_and_a_foreign_file(tmp_path: Path) 
     with pytest.raises(AustralisError, match="not a database"):
         AlertStore(state_file, QUERY, 0)
     assert state_file.read_text() == "notes"
+
+
+def test_state_file_whose_id_is_between_the_versions_of_another_query_is_refused(tmp_path: Path) -> None:
+    AlertStore(tmp_path / "state", replace(QUERY, id=20, first_id=20), 0).close()
+    with pytest.raises(AustralisError, match="another query"):
+        AlertStore(tmp_path / "state", replace(QUERY, id=30, first_id=10), 0)

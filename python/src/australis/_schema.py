@@ -93,9 +93,13 @@ class QueryDescription:
 
     def is_same_query(self, other: "QueryDescription") -> bool:
         """Return whether both describe versions of one query. A replacement can only make a column NOT NULL."""
-        # Ids increase, and a name has one query at a time, so only the id ranges of one query's versions overlap.
+        if self.first_id and other.first_id:
+            has_same_ids = self.first_id == other.first_id
+        else:
+            # Ids increase, and a name has one query at a time, so only the id ranges of one query's versions overlap.
+            has_same_ids = max(self.first_id or self.id, other.first_id or other.id) <= min(self.id, other.id)
         return (
-            max(self.first_id or self.id, other.first_id or other.id) <= min(self.id, other.id)
+            has_same_ids
             and (self.name, self.key, self.key_tolerances) == (other.name, other.key, other.key_tolerances)
             and [(column.name, column.type) for column in self.columns]
             == [(column.name, column.type) for column in other.columns]

@@ -68,7 +68,7 @@ public final class ReplicatedCatalog implements Catalog {
     /** Reads the copy on disk. */
     public ReplicatedCatalog(Endpoint endpoint) {
         this.endpoint = endpoint;
-        openTime = getWallTime();
+        openTime = endpoint.environment().clock().wallNanos();
         this.copy = new CatalogCopy(endpoint.storage(), this::notifyReceiptListeners, this::notifyListeners);
         hasOpenedStoredCopy = copy.getReceivedVersion() > 0;
         restoreGuard = new RestoreGuard(endpoint.environment(), copy);
@@ -99,10 +99,6 @@ public final class ReplicatedCatalog implements Catalog {
     /** Returns whether the node had a copy of the catalog when this process started. */
     public boolean hasOpenedStoredCopy() {
         return hasOpenedStoredCopy;
-    }
-
-    public long getWallTime() {
-        return endpoint.environment().clock().wallNanos();
     }
 
     @Override

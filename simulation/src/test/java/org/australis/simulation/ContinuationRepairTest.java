@@ -72,7 +72,7 @@ class ContinuationRepairTest extends FailingQueryFixture {
     }
 
     private List<String> listRecordNodes() {
-        return Stream.concat(Stream.of("q@1"), listRepairNames().stream())
+        return Stream.concat(Stream.of(script.formatFirstVersionName("q")), listRepairNames().stream())
                 .flatMap(name -> script.cluster.listReplicas(name, -1).stream())
                 .distinct()
                 .toList();

@@ -127,6 +127,9 @@ class ContinuedVersionTest extends FailingQueryFixture {
 
         sendSeconds(120);
 
-        assertThat(script.showQueries()).anyMatch(row -> row.contains("q@1")).anyMatch(row -> row.contains("failed"));
+        String firstVersion = script.formatFirstVersionName("q");
+        assertThat(script.showQueries())
+                .anyMatch(row -> row.contains(firstVersion))
+                .anyMatch(row -> row.contains("failed"));
     }
 }

@@ -25,14 +25,15 @@ class EmptyVersionTest extends FailingQueryFixture {
         String node = listReplicas().getLast();
         script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (regions = 'r1') AS " + select);
         sendSeconds(20);
+        String firstVersion = script.formatFirstVersionName("q");
         script.world.getProcess(node).crash();
-        script.cluster.listReplicas("q@1", -1).stream()
+        script.cluster.listReplicas(firstVersion, -1).stream()
                 .filter(peer -> !peer.equals(node))
                 .forEach(peer -> script.world.getProcess(peer).restart());
 
         drainNode(node);
         sendSeconds(120);
 
-        assertThat(script.cluster.listReplicas("q@1", -1)).doesNotContain(node);
+        assertThat(script.cluster.listReplicas(firstVersion, -1)).doesNotContain(node);
     }
 }

@@ -29,8 +29,13 @@ class QueryReplacementTest {
         script.waitUntilStable(reader, 30);
         assertThat(reader.formatStableValues()).containsExactly("[1.0]", "[-6.0]", "[-8.0]");
 
+        String firstVersion = script.formatFirstVersionName("sums");
         script.world.runUntil(
-                () -> script.cluster.getCatalog().get(QueryEntry.KIND, "sums@1").dropped(), 10 * SECOND);
+                () -> script.cluster
+                        .getCatalog()
+                        .get(QueryEntry.KIND, firstVersion)
+                        .dropped(),
+                10 * SECOND);
         script.restartNodes();
         assertThat(readRecord(script, BEGINNING, 30)).containsExactly("[1.0]", "[-6.0]", "[-8.0]");
         assertThat(readRecord(script, 15 * SECOND, 30)).containsExactly("[-6.0]", "[-8.0]");

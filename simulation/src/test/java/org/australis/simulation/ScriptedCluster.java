@@ -92,6 +92,12 @@ final class ScriptedCluster {
                 cluster.createClient("reader-" + world.listProcesses().size(), "r1"), query, from);
     }
 
+    /** Returns the name under which the catalog has the first version of {@code query} once that is replaced. */
+    String formatFirstVersionName(String query) {
+        return query + "@"
+                + cluster.await(cluster.getAdmin().describeQuery(query)).firstId();
+    }
+
     List<List<String>> showQueries() {
         return cluster.executeSql("SHOW QUERIES").results().getFirst().rows();
     }

@@ -24,28 +24,23 @@ import org.jspecify.annotations.Nullable;
 final class CatalogDraft implements SqlCatalog {
     private final CatalogState baseState;
     private final Transaction transaction = Transaction.create();
-    private final long schemaCreationTime;
     private CatalogState state;
     private long lastQueryId;
 
     /** Creates a draft that will not be submitted. */
     CatalogDraft(CatalogState baseState) {
-        this(baseState, 0, 0);
+        this(baseState, 0);
     }
 
     /**
-     * A process that is younger than the schema may have started from a backup, which lacks the ids allocated after it. Its query
-     * ids therefore exceed {@code processStartTime} in milliseconds. Both times are of the wall clock.
+     * Query ids exceed the wall clock's {@code processStartTime} in milliseconds. So a reader's stored id names no query of
+     * another cluster, and none that is created after the restore of an earlier backup.
      */
-    CatalogDraft(CatalogState baseState, long processStartTime, long currentTime) {
+    CatalogDraft(CatalogState baseState, long processStartTime) {
         this.baseState = baseState;
         this.state = baseState;
-        SchemaEntry schema = Objects.requireNonNullElse(
-                baseState.find(SchemaEntry.KIND, SchemaEntry.NAME), new SchemaEntry(0, currentTime));
-        schemaCreationTime = schema.creationTime();
-        lastQueryId = Math.max(
-                schema.lastQueryId(),
-                processStartTime > schemaCreationTime ? processStartTime / Timestamps.MILLISECOND : 0);
+        SchemaEntry schema = baseState.find(SchemaEntry.KIND, SchemaEntry.NAME);
+        lastQueryId = Math.max(schema == null ? 0 : schema.lastQueryId(), processStartTime / Timestamps.MILLISECOND);
     }
 
     CatalogSnapshot getSnapshot() {
@@ -130,7 +125,7 @@ final class CatalogDraft implements SqlCatalog {
     /** Returns the transaction. It fails if a changed entry, or any table, view or query, has changed meanwhile. */
     Transaction createTransaction() {
         transaction.requireUnchanged(baseState, SchemaEntry.KIND, SchemaEntry.NAME);
-        transaction.put(SchemaEntry.KIND, SchemaEntry.NAME, new SchemaEntry(lastQueryId, schemaCreationTime));
+        transaction.put(SchemaEntry.KIND, SchemaEntry.NAME, new SchemaEntry(lastQueryId));
         return transaction;
     }
 

@@ -41,9 +41,7 @@ final class DraftCommitter {
         }
         return catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
                 .thenCompose(state -> {
-                    // A stored copy without a schema may be a backup from before the schema was created.
-                    CatalogDraft draft = new CatalogDraft(
-                            state, catalog.getOpenTime(), catalog.hasOpenedStoredCopy() ? 0 : catalog.getWallTime());
+                    CatalogDraft draft = new CatalogDraft(state, catalog.getOpenTime());
                     return editor.apply(draft)
                             .thenCompose(result -> draft.isEmpty()
                                     ? CompletableFuture.completedFuture(result)

@@ -16,17 +16,30 @@ class RestoredQueryIdTest {
         cluster.world.runFor(10 * SECOND);
         SimulatedProcess process = cluster.world.getProcess("r01-n01");
         SimulatedDisk backup = process.getDisk().copy();
-        long lostId = createQuery();
+        long lostId = createQuery(cluster);
 
         process.powerOff();
         process.restoreDisk(backup);
         process.restart();
         cluster.world.runFor(10 * SECOND);
 
-        assertThat(createQuery()).isGreaterThan(lostId);
+        assertThat(createQuery(cluster)).isGreaterThan(lostId);
     }
 
-    private long createQuery() {
+    @Test
+    void laterClusterReusesNoId() {
+        AdminFixture laterCluster = new AdminFixture(1, 1);
+        SimulatedProcess process = laterCluster.world.getProcess("r01-n01");
+        process.powerOff();
+        process.eraseDisk();
+        laterCluster.world.runFor(10 * SECOND);
+        process.restart();
+        laterCluster.world.runFor(10 * SECOND);
+
+        assertThat(createQuery(laterCluster)).isGreaterThan(createQuery(cluster));
+    }
+
+    private static long createQuery(AdminFixture cluster) {
         cluster.executeSql(AdminFixture.CREATE_TABLE + "CREATE QUERY q AS SELECT snr FROM events");
         return cluster.await(cluster.client.describeQuery("q")).id();
     }
