@@ -1,6 +1,6 @@
 # K12: Delivered tentative rows can vanish
 
-Status: open
+Status: fixed, except for HTTP programs that discard their tentative rows, for which no fix is possible
 
 Known from [incomparable-versions](../incomparable-versions.md). The stable record is not affected.
 
@@ -19,12 +19,6 @@ Ruled out: Python takes a version whose label has only `backlog` or `uncommitted
 
 Labels now have spans by stream, and only subscribers compare versions ([runtime-deletion](../runtime-deletion.md)).
 
-## Open cases
-
-| Case | Cause |
-|---|---|
-| Another HTTP program reconnects, or Python does with rows beyond a replacement that is not yet stable | The next node does not know what was delivered, and an event does not name the version that produced it. |
-
 ## Reconnections over HTTP
 
 No fix is possible at the node. Take two runs of one split, in which node B reaches only site b. In the first, a client has received a row of site a from node A. In the second, site a had no row.
@@ -32,8 +26,9 @@ The client then connects to B with the same cursor, which has only its stable fr
 So the client must keep its versions, as the Python client does.
 
 For Python and a replacement, take two runs with equal responses: the query's description precedes the replacement, and a tentative row beyond its boundary follows. The old version
-produced that row in one run, and the new version in the other. After a reconnection, the first row must go and the second must stay. This holds only for today's events: a fix is possible
-if each event names its version. It was not attempted.
+produced that row in one run, and the new version in the other. After a reconnection, the first row must go and the second must stay. So a tentative event now has the `query_id` that its
+node knew. Python also keeps its rows at a node that knows only an earlier version. Tests: `test_rows_of_a_replacement_that_is_not_yet_stable_are_kept`, which was expected to fail, and
+`HttpApiTest.tentativeEventNamesAReplacement`.
 
 ## Absent spans
 

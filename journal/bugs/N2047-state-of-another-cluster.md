@@ -8,4 +8,4 @@ Status: fixed
 - **Rejected.** A creation time in each description: it needs new versions of three stored formats, and covers neither HTTP cursors nor existing files.
 - **Cost.** An id has 13 digits, and 5 more bytes on the wire, from the first query on.
 - **Not covered.** Two clusters of an earlier release, or two whose nodes started within as many milliseconds as they have queries, can still have equal ids.
-- **Test.** `RestoredQueryIdTest.laterClusterReusesNoId`, `test_state_file_whose_id_is_between_the_versions_of_another_query_is_refused`.
+- **Test.** `RestoredQueryIdTest.laterClusterReusesNoId`, `RecordCursorTest.cursorWhoseIdIsBetweenTheVersionsOfAnotherQueryIsRefused`, `test_state_file_whose_id_is_between_the_versions_of_another_query_is_refused`.

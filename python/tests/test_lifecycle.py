@@ -15,7 +15,7 @@ from australis import Alert, AustralisError, Column, QueryDescription, Tentative
 from australis._alert_store import AlertStore
 from australis._events import decode_event
 from australis._lifecycle import AlertTiming
-from australis._time import format_time
+from australis._time import BEGINNING, format_time
 
 CASES = json.loads((REPOSITORY / "client/src/test/resources/lifecycle-cases.json").read_text())["cases"]
 QUERY = QueryDescription(1, "q", [Column("name", "VARCHAR", False), Column("snr", "INT", False)], ["name"])
@@ -144,3 +144,10 @@ def test_state_file_whose_id_is_between_the_versions_of_another_query_is_refused
     AlertStore(tmp_path / "state", replace(QUERY, id=20, first_id=20), 0).close()
     with pytest.raises(AustralisError, match="another query"):
         AlertStore(tmp_path / "state", replace(QUERY, id=30, first_id=10), 0)
+
+
+def test_state_with_a_tentative_alert_resumes_at_an_explicit_time(tmp_path: Path) -> None:
+    with closing(AlertStore(tmp_path / "state", QUERY, BEGINNING)) as store:
+        apply_event(store, "tentative 0 10 a@1=5")
+    with closing(AlertStore(tmp_path / "state", QUERY, BEGINNING)) as store:
+        assert format_time(store.frontier) == "1800-01-01T00:00:00+00:00"

@@ -51,7 +51,7 @@ class HeldVersions:
         held_spans = self._remove_spans(start, end)
         origin = {
             "connection_index": self._connection_index,
-            "query_id": self._query_id,
+            "query_id": event.get("query_id", self._query_id),
             "stable_frontier": self._stable_frontier,
         }
         received = [
@@ -77,9 +77,9 @@ class HeldVersions:
 
     def _should_keep_version(self, version: JsonObject, end: int) -> bool:
         """Return whether `version` is of an earlier connection that knew every replacement before `end`."""
-        if version["connection_index"] == self._connection_index or version["query_id"] > self._query_id:
+        if version["connection_index"] == self._connection_index:
             return False
-        # A connection continues through replacements, and knows each one whose boundary its stable output has passed.
+        # A node that names no `query_id` knows each replacement whose boundary its stable output has passed.
         return not any(
             query_id > version["query_id"] and version["stable_frontier"] <= start < end
             for query_id, start in self._starts_by_id.items()

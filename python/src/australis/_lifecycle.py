@@ -13,7 +13,7 @@ from australis._errors import AustralisError
 from australis._events import AlertType, list_versions
 from australis._matcher import Matcher
 from australis._schema import JsonObject, QueryDescription
-from australis._time import BEGINNING, END, convert_to_nanoseconds, parse_times
+from australis._time import BEGINNING, END, MIN_ROW_TIME, convert_to_nanoseconds, parse_times
 
 # This many ids outlast their retention, since a later version of the query can need a longer one.
 MIN_RETAINED_ID_COUNT = 1_000_000
@@ -98,6 +98,9 @@ class Lifecycle:
         ).fetchall()
         self._database.execute("DELETE FROM tentative_rows WHERE time >= ? AND time < ?", span)
         rows = self._matcher.assign_ids(event["rows"])
+        if rows:
+            # A subscription from `BEGINNING` would skip the stable form of these rows once it has expired.
+            self.frontier = max(self.frontier, MIN_ROW_TIME)
         times = parse_times([row["time"] for row in rows]).astype("int64").tolist()
         added = [(_parse_id(row), time, json.dumps(row)) for row, time in zip(rows, times, strict=True)]
         # The oldest version is added last, so that an alert keeps its row when an incomparable version arrives.

@@ -10,6 +10,8 @@ from australis._errors import AustralisError
 
 BEGINNING = -(2**63)
 END = 2**63 - 1
+# 1800-01-01, the earliest time that a row can have.
+MIN_ROW_TIME = -5_364_662_400 * 10**9
 
 # In other text, pandas guesses the order of the fields, drops or inverts the zone, or truncates the fraction.
 _ISO_8601_PATTERN = re.compile(

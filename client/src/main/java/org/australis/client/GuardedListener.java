@@ -34,6 +34,11 @@ final class GuardedListener implements QueryListener {
     }
 
     @Override
+    public void onLatestVersion(long id) {
+        runCallback(() -> listener.onLatestVersion(id));
+    }
+
+    @Override
     public void onEvent(QueryEvent event) {
         runCallback(() -> listener.onEvent(event));
     }

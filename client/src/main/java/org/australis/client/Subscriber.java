@@ -28,10 +28,12 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
 
     private static final long EVENT_OVERHEAD_BYTES = 1024;
 
+    private record QueuedEvent(QueryEvent event, long latestVersionId) {}
+
     private final ClientLoop loop;
     private final Subscription subscription;
     private final Object monitor = new Object();
-    private final ArrayDeque<QueryEvent> events = new ArrayDeque<>();
+    private final ArrayDeque<QueuedEvent> events = new ArrayDeque<>();
     private final SubscriberMemory memory;
     private long queuedBytes;
 
@@ -43,6 +45,8 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
 
     private long processedPosition;
     private @Nullable Long resumePosition;
+    private long latestVersionId;
+    private long returnedVersionId;
     private long heldBytes;
     private boolean isClosedByCaller;
     private @Nullable QueryDescription query;
@@ -78,6 +82,13 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         }
     }
 
+    /** Returns the id of the query's latest version that the last event of {@link #next} reflects. */
+    public long getVersionId() {
+        synchronized (monitor) {
+            return returnedVersionId;
+        }
+    }
+
     /** Returns whether {@link #next} would return an event without waiting. */
     public boolean hasQueuedEvent() {
         synchronized (monitor) {
@@ -103,7 +114,9 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
             if (!hasNext()) {
                 throw new NoSuchElementException("the subscription has ended");
             }
-            QueryEvent event = events.remove();
+            QueuedEvent queued = events.remove();
+            QueryEvent event = queued.event();
+            returnedVersionId = queued.latestVersionId();
             if (event instanceof QueryEvent.Stable stable) {
                 returnedPosition = stable.to();
             }
@@ -243,13 +256,22 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         }
 
         @Override
+        public void onLatestVersion(long id) {
+            synchronized (monitor) {
+                latestVersionId = id;
+            }
+        }
+
+        @Override
         public void onEvent(QueryEvent event) {
             synchronized (monitor) {
                 // Heartbeats continue during a pause, and must not accumulate.
-                if (ended || (event instanceof QueryEvent.Status && event.equals(events.peekLast()))) {
+                if (ended
+                        || (event instanceof QueryEvent.Status
+                                && new QueuedEvent(event, latestVersionId).equals(events.peekLast()))) {
                     return;
                 }
-                events.add(event);
+                events.add(new QueuedEvent(event, latestVersionId));
                 queuedBytes += estimateBytes(event);
                 updateHeldBytes();
                 if (event instanceof QueryEvent.Stable stable && stable.to() == Timestamps.END) {

@@ -136,6 +136,30 @@ class HttpApiTest {
     }
 
     @Test
+    void tentativeEventNamesAReplacement() throws Exception {
+        createTableAndQuery("versioned");
+        post("/v1/sql", "CREATE STREAM '8' INTO versioned WITH (region = 'r01')");
+        String path = "/v1/queries/versioned_bright";
+        post(
+                "/v1/sql",
+                "CREATE OR REPLACE QUERY versioned_bright AS SELECT stream_id, snr FROM versioned WHERE snr > 1");
+        long id = Json.MAPPER
+                .readTree(send(createRequest("n0", path)).body())
+                .path("id")
+                .asLong();
+        post("/v1/tables/versioned/segments", FIRST_SEGMENT);
+
+        try (Stream<String> lines = HTTP.send(
+                        createRequest("n0", path + "/events").build(), HttpResponse.BodyHandlers.ofLines())
+                .body()) {
+            assertThat(lines.filter(line -> line.startsWith("{\"type\":\"tentative\""))
+                            .findFirst()
+                            .orElseThrow())
+                    .contains("\"query_id\":" + id);
+        }
+    }
+
+    @Test
     void renewsAndReleasesALease() throws Exception {
         createTableAndQuery("leased");
         String path = "/v1/queries/leased_bright/lease?reader_id=7&from=";

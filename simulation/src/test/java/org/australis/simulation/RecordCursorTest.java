@@ -57,6 +57,20 @@ class RecordCursorTest {
     }
 
     @Test
+    void cursorWhoseIdIsBetweenTheVersionsOfAnotherQueryIsRefused() {
+        script.createQuery("q", EARLIEST, SELECT);
+        script.createQuery("other", EARLIEST, SELECT);
+        commitSpan(0, 10);
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + SELECT + " WHERE amount > 0");
+
+        RecordReader reader = new RecordReader(
+                script.cluster.createClient("reader", "r1"), "q", new RecordCursor(getQueryId("other"), 0, END));
+        script.world.runFor(2 * SECOND);
+
+        assertThat(reader.getFailure()).contains("belongs to another query");
+    }
+
+    @Test
     void cursorWaitsAtANodeThatStillHasThePurgedQuery() {
         script.createQuery("q", EARLIEST + ", regions = 'r1,r2'", "SELECT -amount AS amount FROM readings");
         commitSpan(0, 10);

@@ -21,13 +21,14 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the events of one subscription as JSON objects. */
 public final class EventJsonWriter {
     private final JsonGenerator generator;
     private final Supplier<QueryDescription> query;
 
-    /** {@code query} is called only for an event with rows, since a status may precede the query's description. */
+    /** {@code query} is called only for an event with a span, since a status may precede the query's description. */
     public EventJsonWriter(JsonGenerator generator, Supplier<QueryDescription> query) {
         this.generator = generator;
         this.query = query;
@@ -43,6 +44,11 @@ public final class EventJsonWriter {
 
     /** Writes one object, on one line and without a line terminator. */
     public void writeEvent(QueryEvent event) throws IOException {
+        writeEvent(event, null);
+    }
+
+    /** Like {@link #writeEvent(QueryEvent)}. A tentative event names {@code versionId} if that is a replacement. */
+    public void writeEvent(QueryEvent event, @Nullable Long versionId) throws IOException {
         generator.writeStartObject();
         switch (event) {
             case QueryEvent.Stable stable -> {
@@ -55,6 +61,9 @@ public final class EventJsonWriter {
                 JsonFields.writeMissing(generator, tentative.missing());
                 if (tentative.versions().size() > 1) {
                     writeVersions(tentative);
+                }
+                if (versionId != null && versionId != query.get().firstId()) {
+                    generator.writeNumberField("query_id", versionId);
                 }
             }
             case QueryEvent.Undo undo -> writeSpan("undo", undo.from(), undo.to());

@@ -258,6 +258,10 @@ public final class AlertLifecycle {
                     "over " + MAX_TENTATIVE_ROW_COUNT
                             + " tentative rows await correction; subscribe to events instead of changes");
         }
+        if (!event.rows().isEmpty()) {
+            // A subscription from BEGINNING would skip the stable form of these rows once it has expired.
+            stableFrontier = Math.max(stableFrontier, Timestamps.MIN_ROW_TIME);
+        }
         LongSet affectedIds = tentativeRows.removeSpan(event.from(), event.to());
         List<AlertRow> rows = identifyRows(event.rows());
         rows.forEach(row -> affectedIds.add(row.id()));

@@ -14,6 +14,9 @@ public interface QueryListener {
     /** Called with the latest version when the subscription learns of a replacement, before that version's output. */
     default void onReplacement(AdminMethods.QueryDescription latestVersion) {}
 
+    /** Called before the first event and at each replacement. No later event has rows that this version has replaced. */
+    default void onLatestVersion(long id) {}
+
     void onEvent(QueryEvent event);
 
     /** Precedes each tentative event with the labels of its versions as they were merged, which have the absent spans of each stream. */

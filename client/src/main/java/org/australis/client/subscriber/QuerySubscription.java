@@ -176,6 +176,9 @@ public final class QuerySubscription {
         }
         AdminMethods.QueryVersions known = versions;
         versions = described;
+        if (known == null || hasNewVersion) {
+            listener.onLatestVersion(described.versions().getLast().id());
+        }
         if (hasNewVersion && known != null && sequencer != null) {
             listener.onReplacement(described.versions().getLast());
             discardReplacedOutput(known.versions().getLast().id(), described, sequencer);
@@ -243,12 +246,13 @@ public final class QuerySubscription {
                     "the cluster has no version " + knownId + " of query " + queryName
                             + "; it may have been restored from an earlier backup"));
         } else if (cursor.firstId() != RecordCursor.ANY_QUERY
-                && latest.firstId() > cursor.firstId()
+                && !described.mayIncludeId(cursor.firstId())
                 && versions == null) {
             fail(new AustralisException(
                     AustralisException.Code.CONFLICT,
                     "the position to resume from belongs to another query named " + queryName + " (id "
-                            + cursor.firstId() + "), which has been purged; the current one has id "
+                            + cursor.firstId()
+                            + "), which has been purged or is in another cluster; the current one has id "
                             + latest.firstId()));
         } else {
             return true;

@@ -303,6 +303,16 @@ class AlertStoreTest {
         assertThat(lifecycle.updateIdRetention(0)).isTrue();
     }
 
+    @Test
+    void stateWithATentativeAlertResumesAtAnExplicitTime() throws IOException {
+        try (AlertStore store = openStore(1)) {
+            store.applyEvent(parseEvent("tentative 0 10 a@1=5"), DELAY_NANOS);
+        }
+        try (AlertStore store = openStore(1)) {
+            assertThat(store.getStableFrontier()).isEqualTo(Timestamps.MIN_ROW_TIME);
+        }
+    }
+
     private AlertStore openStore(long queryId) throws IOException {
         AlertStore store = new AlertStore(AlertOptions.DEFAULT.withStateFile(getStateFile()));
         store.bindQuery(describeQuery(queryId));

@@ -121,6 +121,13 @@ public final class AdminMethods {
                             .orElse(Timestamps.END));
         }
 
+        /** Returns whether a version has {@code id}, or one that retention has deleted can have had it. */
+        public boolean mayIncludeId(long id) {
+            return (versions.getFirst().firstId() <= id
+                            && id < versions.getFirst().id())
+                    || versions.stream().anyMatch(version -> version.id() == id);
+        }
+
         /** Returns whether this list has the latest version of {@code other}. */
         public boolean includesLatestOf(QueryVersions other) {
             return versions.stream()

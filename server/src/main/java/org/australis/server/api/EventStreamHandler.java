@@ -147,7 +147,7 @@ final class EventStreamHandler {
                             + EventCursors.formatEventId(subscriber.getQuery().firstId(), stable.to()) + "\n");
                 }
                 generator.writeRaw(prefix);
-                writer.writeEvent(event);
+                writer.writeEvent(event, subscriber.getVersionId());
                 generator.writeRaw(suffix);
                 if (event instanceof QueryEvent.Stable stable && stable.to() >= until) {
                     return;
