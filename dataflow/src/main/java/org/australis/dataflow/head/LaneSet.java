@@ -33,6 +33,9 @@ final class LaneSet {
     /** A lane can read this much event time within the slack of a bound. */
     private static final long NEAR_DISTANCE = HORIZON / 8;
 
+    /** Streams with boundaries of their own make a run each. Beyond this many, the oldest are united, so a lane may read more than it must. */
+    private static final int MAX_OVERDUE_RUN_COUNT = 128;
+
     private static final int MAX_SNAPSHOT_COUNT = 3;
     private static final long SNAPSHOT_INTERVAL = HORIZON / (MAX_SNAPSHOT_COUNT + 1);
 
@@ -159,6 +162,7 @@ final class LaneSet {
             start = run.to();
         }
         overdueInput.addSpan(streams, start, to);
+        overdueInput.limitRunCount(MAX_OVERDUE_RUN_COUNT);
     }
 
     /** Returns the next step of {@code lane}, or null if it must wait. */

@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.input.wire.BitSets;
 import org.australis.ingest.state.StreamSpan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one partition that a node holds. It has no I/O and no clock. Blocks of different sessions may overlap in any way,
@@ -48,6 +51,9 @@ final class InputBuffer {
      */
     private final TreeMap<Long, StreamSpanSet> coverageByVersion = new TreeMap<>();
 
+    /** Contains the removed blocks whose overlaps with other blocks {@link #coverageByVersion} still lacks, or is null. */
+    private @Nullable StreamSpan removedExtent;
+
     /** Must follow each change of a session, which can change the state of its blocks. */
     void clearResults() {
         gapsByLookup.clear();
@@ -55,24 +61,25 @@ final class InputBuffer {
     }
 
     void addBlock(RowBlock block) {
-        int index = blocks.size();
-        while (index > 0
-                && blocks.get(index - 1).getSpan().from() > block.getSpan().from()) {
-            index--;
-        }
+        int index = findFirstMatch(position ->
+                blocks.get(position).getSpan().from() > block.getSpan().from());
         blocks.add(index, block);
+        maxEnds.add(index, Timestamps.BEGINNING);
         blockCountsByVersion.merge(block.getVersion().number(), 1, Integer::sum);
         coverageByVersion
                 .headMap(block.getVersion().number(), true)
                 .values()
                 .forEach(coverage -> coverage.addSpan(block.getSpan()));
-        updateSummaries(index, blocks.size());
+        updateSummaries(index, index + 1);
     }
 
     void removeBlock(RowBlock block) {
-        int index = blocks.indexOf(block);
+        int firstIndex = findFirstMatch(position ->
+                blocks.get(position).getSpan().from() >= block.getSpan().from());
+        int index = firstIndex + blocks.subList(firstIndex, blocks.size()).indexOf(block);
         blocks.remove(index);
-        updateSummaries(index, blocks.size());
+        maxEnds.removeLong(index);
+        updateSummaries(index, index);
         removeCoverage(block);
     }
 
@@ -112,6 +119,7 @@ final class InputBuffer {
 
     /** Returns which streams of {@code span} are not buffered at its start, and up to when that stays so. */
     Gap findGap(StreamSpan span, BlockFilter filter) {
+        restoreOverlaps();
         return filter.isCommittedOnly()
                 ? getOrCompute(gapsByLookup, span, filter, this::computeGap)
                 : coverageByVersion
@@ -143,18 +151,33 @@ final class InputBuffer {
         return coverage;
     }
 
-    /** Subtracts a removed block, except where other blocks or empty spans overlap it. */
+    /** Subtracts a removed block, except where empty spans overlap it. */
     private void removeCoverage(RowBlock block) {
         long version = block.getVersion().number();
         if (blockCountsByVersion.computeIfPresent(version, (_, count) -> count == 1 ? null : count - 1) == null) {
             coverageByVersion.remove(version);
         }
-        coverageByVersion.headMap(version, true).forEach((minVersion, coverage) -> {
-            coverage.removeSpan(block.getSpan());
-            emptySpans.intersectSpan(block.getSpan()).forEach(coverage::addSpan);
-            listBlocks(block.getSpan(), new BlockFilter(minVersion, false))
-                    .forEach(other -> coverage.addSpan(other.getSpan()));
+        StreamSpan span = block.getSpan();
+        coverageByVersion.headMap(version, true).values().forEach(coverage -> {
+            coverage.removeSpan(span);
+            emptySpans.intersectSpan(span).forEach(coverage::addSpan);
         });
+        removedExtent = removedExtent == null
+                ? span
+                : new StreamSpan(
+                        BitSets.uniteSets(removedExtent.streams(), span.streams()),
+                        Math.min(removedExtent.from(), span.from()),
+                        Math.max(removedExtent.to(), span.to()));
+    }
+
+    /** Adds the blocks that overlap removed ones again. One pass serves all removals since the last lookup. */
+    private void restoreOverlaps() {
+        StreamSpan extent = removedExtent;
+        if (extent != null) {
+            removedExtent = null;
+            coverageByVersion.forEach((minVersion, coverage) -> listBlocks(extent, new BlockFilter(minVersion, false))
+                    .forEach(other -> coverage.addSpan(other.getSpan())));
+        }
     }
 
     private <T> T getOrCompute(
@@ -172,12 +195,14 @@ final class InputBuffer {
 
     private Gap computeGap(StreamSpan span, BlockFilter filter) {
         StreamSpanSet gaps = subtractEmptySpans(span);
-        long change = span.from();
-        for (int index = findFirstIndex(span.from()); index < blocks.size() && !gaps.isEmpty(); index++) {
+        int firstIndex = findFirstIndex(span.from());
+        int nextCheckIndex = firstIndex;
+        for (int index = firstIndex; index < blocks.size() && !gaps.isEmpty(); index++) {
             RowBlock block = blocks.get(index);
-            if (block.getSpan().from() > change) {
-                change = block.getSpan().from();
-                if (change > gaps.findChange(span.from(), span.to())) {
+            // Blocks after the first change do not affect the result. Finding that change takes a pass over the groups.
+            if (index >= nextCheckIndex && block.getSpan().from() > span.from()) {
+                nextCheckIndex = index + (index - firstIndex) / 4;
+                if (block.getSpan().from() > gaps.findChange(span.from(), span.to())) {
                     break;
                 }
             }
@@ -233,11 +258,16 @@ final class InputBuffer {
 
     /** Returns the index of the first block that ends after {@code time}. */
     private int findFirstIndex(long time) {
+        return findFirstMatch(index -> maxEnds.getLong(index) > time);
+    }
+
+    /** Returns the first index that satisfies {@code condition}, which all later ones must too, or the number of blocks. */
+    private int findFirstMatch(IntPredicate condition) {
         int low = 0;
         int high = blocks.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (maxEnds.getLong(middle) > time) {
+            if (condition.test(middle)) {
                 high = middle;
             } else {
                 low = middle + 1;
@@ -246,14 +276,16 @@ final class InputBuffer {
         return low;
     }
 
+    /** Recomputes {@link #maxEnds} from {@code firstIndex} on. From {@code endIndex} on, it stops at the first value that is unchanged. */
     private void updateSummaries(int firstIndex, int endIndex) {
         clearResults();
 
-        maxEnds.size(blocks.size());
         long maxEnd = firstIndex == 0 ? Timestamps.BEGINNING : maxEnds.getLong(firstIndex - 1);
-        for (int index = firstIndex; index < endIndex; index++) {
+        for (int index = firstIndex; index < blocks.size(); index++) {
             maxEnd = Math.max(maxEnd, blocks.get(index).getSpan().to());
-            maxEnds.set(index, maxEnd);
+            if (maxEnds.set(index, maxEnd) == maxEnd && index >= endIndex) {
+                return;
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package org.australis.dataflow.input;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -34,6 +35,7 @@ final class InputSession {
     private StreamMapping mapping;
     private List<StreamGroup> memberGroups = List.of();
     private List<StreamGroup> groups = List.of();
+    private GroupIndex<StreamGroup> groupIndex = new GroupIndex<>(groups, StreamGroup::streams);
     private BitSet reportedStreams = new BitSet();
 
     InputSession(TableStreams table) {
@@ -94,7 +96,7 @@ final class InputSession {
     /** Like {@link #findCommittedFrontier}, for any frontier of a group. */
     long findFrontier(BitSet streams, ToLongFunction<StreamGroup> frontierGetter) {
         long frontier = BitSets.isSubset(streams, reportedStreams) ? Timestamps.END : Timestamps.BEGINNING;
-        for (StreamGroup group : groups) {
+        for (StreamGroup group : groupIndex.findCandidates(streams)) {
             if (frontierGetter.applyAsLong(group) < frontier && group.streams().intersects(streams)) {
                 frontier = frontierGetter.applyAsLong(group);
             }
@@ -120,6 +122,15 @@ final class InputSession {
     }
 
     BitSet findStreams(Predicate<StreamGroup> condition) {
+        return collectStreams(groups, condition);
+    }
+
+    /** Returns those of {@code streams} whose group does not satisfy {@code condition}, or that have none. */
+    BitSet removeStreams(BitSet streams, Predicate<StreamGroup> condition) {
+        return BitSets.subtractSet(streams, collectStreams(groupIndex.findCandidates(streams), condition));
+    }
+
+    private static BitSet collectStreams(Collection<StreamGroup> groups, Predicate<StreamGroup> condition) {
         BitSet streams = new BitSet();
         for (StreamGroup group : groups) {
             if (condition.test(group)) {
@@ -139,10 +150,9 @@ final class InputSession {
 
     /** Returns those streams of {@code span} of which the member lacks some part. */
     BitSet findLackingStreams(StreamSpan span) {
-        return BitSets.subtractSet(
+        return removeStreams(
                 span.streams(),
-                findStreams(
-                        group -> group.holdsTime(span.from()) && group.findHoldingChange(span.from()) >= span.to()));
+                group -> group.holdsTime(span.from()) && group.findHoldingChange(span.from()) >= span.to());
     }
 
     private void translateGroups() {
@@ -154,6 +164,7 @@ final class InputSession {
                         group.activity(),
                         group.uncommittedSpans()))
                 .toList();
+        groupIndex = new GroupIndex<>(groups, StreamGroup::streams);
         reportedStreams = findStreams(_ -> true);
     }
 }

@@ -87,8 +87,9 @@ final class LiveSpans {
                     && (isOverdue || entry.span().streams().intersects(unresponsiveStreams))) {
                 BitSet lackingStreams = session.findLackingStreams(entry.span());
                 if (!lackingStreams.isEmpty() && isBuffered.test(entry.span())) {
-                    lackingStreams.andNot(session.findStreams(
-                            group -> group.getLiveFrontier() >= entry.span().to()));
+                    lackingStreams = session.removeStreams(
+                            lackingStreams,
+                            group -> group.getLiveFrontier() >= entry.span().to());
                 }
                 if (lackingStreams.isEmpty()) {
                     entry.holders().add(session);

@@ -3,8 +3,10 @@ package org.australis.dataflow.input;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.dataflow.input.wire.BitSets;
@@ -26,7 +28,9 @@ final class StreamSpanSet {
     }
 
     /** Their streams are disjoint, and their spans are not empty. */
-    private final List<Group> groups = new ArrayList<>();
+    private final Set<Group> groups = new LinkedHashSet<>();
+
+    private final GroupIndex<Group> index = new GroupIndex<>(groups, group -> group.streams);
 
     static StreamSpanSet copyOf(StreamSpan span) {
         StreamSpanSet set = new StreamSpanSet();
@@ -47,7 +51,7 @@ final class StreamSpanSet {
     /** Adds a span, and returns those of its parts that were not in the set. */
     List<StreamSpan> addSpan(StreamSpan span) {
         BitSet newStreams = BitSets.copySet(span.streams());
-        groups.forEach(group -> newStreams.andNot(group.streams));
+        index.findCandidates(span.streams()).forEach(group -> newStreams.andNot(group.streams));
         if (!newStreams.isEmpty()) {
             addGroup(newStreams);
         }
@@ -63,7 +67,7 @@ final class StreamSpanSet {
     List<StreamSpan> intersectSpan(StreamSpan span) {
         List<StreamSpan> parts = new ArrayList<>();
         BitSet coveredStreams = new BitSet();
-        for (Group group : groups) {
+        for (Group group : index.findCandidates(span.streams())) {
             if (group.spans.contains(span.from(), span.to())) {
                 coveredStreams.or(group.streams);
             } else {
@@ -106,15 +110,13 @@ final class StreamSpanSet {
 
     /** Returns the streams of {@code span} that are not in the set at its start, and up to when that stays so. */
     Gap findGap(StreamSpan span) {
-        BitSet absentStreams = span.streams();
+        BitSet absentStreams = BitSets.copySet(span.streams());
         long change = span.to();
-        for (Group group : groups) {
+        for (Group group : index.findCandidates(span.streams())) {
             if (group.streams.intersects(span.streams())) {
                 long end = group.spans.findContiguousEnd(span.from());
                 if (end > span.from()) {
-                    absentStreams = absentStreams.equals(group.streams)
-                            ? BitSets.EMPTY
-                            : BitSets.subtractSet(absentStreams, group.streams);
+                    absentStreams.andNot(group.streams);
                     change = Math.min(change, end);
                 } else {
                     change =
@@ -138,20 +140,20 @@ final class StreamSpanSet {
             }
             return equalGroup != null;
         });
+        index.clear();
     }
 
     private List<StreamSpan> setMembership(StreamSpan span, boolean isMember) {
         List<StreamSpan> changes = new ArrayList<>(1);
-        for (int index = groups.size() - 1; index >= 0; index--) {
-            Group group = groups.get(index);
-            if (!group.streams.intersects(span.streams())) {
+        for (Group candidate : List.copyOf(index.findCandidates(span.streams())).reversed()) {
+            if (!candidate.streams.intersects(span.streams())) {
                 continue;
             }
             List<Span> parts = isMember
-                    ? group.spans.findGaps(span.from(), span.to())
-                    : group.spans.intersect(span.from(), span.to());
+                    ? candidate.spans.findGaps(span.from(), span.to())
+                    : candidate.spans.intersect(span.from(), span.to());
+            Group group = parts.isEmpty() ? candidate : splitGroup(candidate, span.streams());
             if (!parts.isEmpty()) {
-                splitGroup(group, span.streams());
                 parts.forEach(part -> changes.add(new StreamSpan(group.streams, part.from(), part.to())));
                 if (isMember) {
                     group.spans.add(span.from(), span.to());
@@ -160,22 +162,28 @@ final class StreamSpanSet {
                 }
             }
             if (group.spans.isEmpty()) {
-                groups.remove(index);
+                groups.remove(group);
+                index.assignStreams(group.streams, null);
             }
         }
         return changes;
     }
 
-    /** Moves the streams of {@code group} that are not among {@code keptStreams} to a new group. */
-    private void splitGroup(Group group, BitSet keptStreams) {
-        if (!BitSets.isSubset(group.streams, keptStreams)) {
-            addGroup(BitSets.subtractSet(group.streams, keptStreams)).addSpansOf(group);
-            group.streams = BitSets.intersectSets(group.streams, keptStreams);
+    /** Returns a group with exactly those streams of {@code group} that are among {@code streams}. The others stay. */
+    private Group splitGroup(Group group, BitSet streams) {
+        if (BitSets.isSubset(group.streams, streams)) {
+            return group;
         }
+        Group part = addGroup(BitSets.intersectSets(group.streams, streams));
+        part.addSpansOf(group);
+        group.streams = BitSets.subtractSet(group.streams, streams);
+        return part;
     }
 
     private Group addGroup(BitSet streams) {
-        groups.add(new Group(streams));
-        return groups.getLast();
+        Group group = new Group(streams);
+        groups.add(group);
+        index.assignStreams(streams, group);
+        return group;
     }
 }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the buffer with a model that tests each stream and instant, after every random change of its blocks and sessions. */
 class InputBufferTest {
-    private static final int STREAM_COUNT = 5;
+    private static final int STREAM_COUNT = 60;
     private static final int END_TIME = 40;
     private static final TableEntry TABLE = new TableEntry(
             new TableDefinition("events", InputCluster.SCHEMA, false, 0, 1, -1, Map.of()),
@@ -39,6 +39,9 @@ class InputBufferTest {
     private final Map<InputSession, Long> frontiers = new HashMap<>();
     private final InputSession[] sessions = {openSession(), openSession()};
     private SplittableRandom random;
+
+    /** Whether most spans have one stream of many, so that lookups use a {@link GroupIndex}. Otherwise they have some of five. */
+    private boolean hasManyGroups;
 
     static LongStream listSeeds() {
         return LongStream.range(0, 20);
@@ -55,6 +58,13 @@ class InputBufferTest {
             checkLookup(drawSpan(), filter);
             checkLookup(repeatedSpan, filter);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void gapsAndPartsOfManyGroupsEqualThoseOfTheModel(long seed) {
+        hasManyGroups = true;
+        gapsAndPartsEqualThoseOfTheModel(seed);
     }
 
     private void applyRandomChange() {
@@ -74,7 +84,7 @@ class InputBufferTest {
         } else if (percentile < 92) {
             long frontier = frontiers.merge(session, random.nextLong(15), Long::sum);
             session.applyProgress(new InputMessage.Progress(List.of(new StreamGroup(
-                    InputCluster.createSet(0, 1, 2, 3, 4),
+                    InputCluster.createSet(IntStream.range(0, STREAM_COUNT).toArray()),
                     frontier,
                     frontier,
                     StreamGroup.Activity.RESPONSIVE,
@@ -136,8 +146,11 @@ class InputBufferTest {
 
     private StreamSpan drawSpan() {
         long from = random.nextInt(END_TIME);
-        return new StreamSpan(
-                BitSet.valueOf(new long[] {random.nextInt(1, 1 << STREAM_COUNT)}), from, from + random.nextInt(1, 15));
+        BitSet streams = hasManyGroups
+                ? InputCluster.createSet(random.ints(random.nextInt(4) == 0 ? 40 : 1, 0, STREAM_COUNT)
+                        .toArray())
+                : BitSet.valueOf(new long[] {random.nextInt(1, 1 << 5)});
+        return new StreamSpan(streams, from, from + random.nextInt(1, 15));
     }
 
     private static InputSession openSession() {
