@@ -8,7 +8,7 @@ Commit ids between 322e186d and 57b8e18f in other journal files name those lost 
 | Area | Fixes |
 |---|---|
 | Agent | N427 (narrowed), N920, N1000, N1001; `--topic --resume` stores the rows that it skips |
-| Access | N860 for tokens without the admin role |
+| Access | Nothing: its hold after a reboot, for N860, was [undone](bugs/N2343-reboot-hold-stops-cluster.md) |
 | Status and labels | N931 to N934, N940, N941, part of N461 |
 | Late rows and slow corrections | N816, N842, N890, N960, N980, N981, N2132; [replay-cost](replay-cost.md), [sealed-job-output](sealed-job-output.md) with N1050, [transport-cost](transport-cost.md), [late-tentative-work](late-tentative-work.md), [staged-queries-after-healing](staged-queries-after-healing.md), [bulk-commit](bulk-commit.md) |
 | Checks | `OverloadSimulationTest` requires every budget again (W1); `AgentFaultTest` truncates unread files again; two planted bugs |

@@ -45,7 +45,7 @@ A member writes each position that it acknowledges to a boot register first. A l
 The earlier boot memory had only an index, up to a second old, which a long uncommitted tail satisfies too. A new primary needs one current member of each replica set. Otherwise it logs a restore time.
 
 An unverified copy affects only existing streams, and does not hold the catalog. Otherwise each reboot of a single node would need an operator, and every later stream of its tables would refuse
-historical input. A reboot of all voters [holds only tokens](bugs/N860-undeclared-snapshot-restore.md).
+historical input. So an undeclared snapshot restore still accepts revoked tokens; the manual has the declaration as a step.
 
 ## The source's assertion (K5)
 

@@ -13,7 +13,6 @@ import org.australis.catalog.CatalogProtocol.SubmitResponse;
 import org.australis.catalog.CatalogProtocol.VersionRequest;
 import org.australis.catalog.CatalogProtocol.VersionResponse;
 import org.australis.catalog.metadata.RestoreHoldEntry;
-import org.australis.catalog.security.RebootHoldEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
@@ -110,19 +109,8 @@ public final class ReplicatedCatalog implements Catalog {
     public String describeRestoreHold() {
         return restoreGuard.isWaiting()
                 ? "node " + endpoint.name()
-                        + " has been restored from a backup, and accepts no input and only admin tokens until it has reached the catalog leader"
+                        + " has been restored from a backup, and accepts no input and only admin.token until it has reached the catalog leader"
                 : RestoreHoldEntry.describeHold(getReceivedState());
-    }
-
-    /** Returns why this node refuses tokens without the admin role, or empty. A restore also refuses them. */
-    public String describeTokenHold() {
-        if (!describeRestoreHold().isEmpty()) {
-            return describeRestoreHold();
-        }
-        return restoreGuard.isVerifyingReboot() && RebootHoldEntry.hasNonAdminToken(getReceivedState())
-                ? "node " + endpoint.name()
-                        + " has rebooted, and accepts only admin tokens while it asks the catalog leader for revocations"
-                : RebootHoldEntry.describeHold(getReceivedState());
     }
 
     @Override
@@ -135,7 +123,7 @@ public final class ReplicatedCatalog implements Catalog {
         return copy.getReceivedState();
     }
 
-    /** Calls {@code listener} after each change of {@link #getReceivedState} or {@link #describeTokenHold}. */
+    /** Calls {@code listener} after each change of {@link #getReceivedState} or {@link #describeRestoreHold}. */
     public void addReceiptListener(Consumer<CatalogSnapshot> listener) {
         receiptListeners.add(listener);
     }

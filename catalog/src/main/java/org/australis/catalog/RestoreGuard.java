@@ -1,7 +1,6 @@
 package org.australis.catalog;
 
 import org.australis.catalog.metadata.RestoreHoldEntry;
-import org.australis.catalog.security.RebootHoldEntry;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
@@ -10,7 +9,6 @@ import org.australis.core.wire.Json;
 /**
  * Keeps a node whose disk is known to be restored from acting on its old catalog copy. The {@link RestoreHoldEntry} of a
  * restored catalog precedes every other transaction, so the node knows whether there is one once it has committed any.
- * The same holds for the {@link RebootHoldEntry}, which a node without a boot memory waits for unless it is cut off.
  */
 final class RestoreGuard {
     /** The content of the boot memory. */
@@ -20,7 +18,6 @@ final class RestoreGuard {
     private final CatalogCopy copy;
     private final BootMemory bootMemory;
     private final UnresolvedRestores unresolvedRestores;
-    private boolean isVerifyingReboot;
 
     RestoreGuard(Environment environment, CatalogCopy copy) {
         this.environment = environment;
@@ -32,46 +29,33 @@ final class RestoreGuard {
                 && stored.catalogId() == copy.getCatalogId()
                 && stored.version() > copy.getReceivedVersion();
         unresolvedRestores = new UnresolvedRestores(environment.storage(), "catalog/restores/node", isRolledBack);
-        isVerifyingReboot = stored == null && copy.getReceivedVersion() > 0;
-    }
-
-    /** Returns whether the machine has rebooted, and the first transaction of this process has no outcome yet. */
-    boolean isVerifyingReboot() {
-        return isVerifyingReboot;
     }
 
     boolean isWaiting() {
         return !unresolvedRestores.isEmpty();
     }
 
-    /** Ends both waits with a transaction, and calls back after each attempt. Only a restore makes it retry. */
+    /** Ends the wait with a transaction, which is retried, and then calls back. Does nothing unless {@link #isWaiting}. */
     void resolveRestore(ReplicatedCatalog catalog, Runnable callback) {
-        if (isWaiting() || isVerifyingReboot) {
-            Runnable finishAttempt = () -> {
-                isVerifyingReboot = false;
-                recordVersion();
-                callback.run();
-            };
+        if (isWaiting()) {
             Futures.addCallbacks(
                     catalog.submit(Transaction.create()),
                     _ -> {
                         unresolvedRestores.resolveAll();
-                        finishAttempt.run();
+                        recordVersion();
+                        callback.run();
                     },
-                    _ -> {
-                        finishAttempt.run();
-                        environment
-                                .scheduler()
-                                .schedule(
-                                        environment.timeouts().heartbeatIntervalNanos(),
-                                        () -> resolveRestore(catalog, callback));
-                    });
+                    _ -> environment
+                            .scheduler()
+                            .schedule(
+                                    environment.timeouts().heartbeatIntervalNanos(),
+                                    () -> resolveRestore(catalog, callback)));
         }
     }
 
     /** Call it when a version has become durable. */
     void recordVersion() {
-        if (!isWaiting() && !isVerifyingReboot) {
+        if (!isWaiting()) {
             bootMemory.write(Json.encode(
                     new DurableVersion(copy.getCatalogId(), copy.getState().getVersion())));
         }

@@ -107,9 +107,8 @@ final class NodesCommand {
 
     @Command(
             name = "release",
-            description =
-                    "Let a cluster that was restored, or whose voters have all rebooted, accept input and all tokens again."
-                            + " First repeat the statements, token revocations and node removals since the backup.")
+            description = "Let a cluster that was restored from a backup accept input and all tokens again."
+                    + " First repeat the statements, token revocations and node removals since the backup.")
     void releaseCluster(@Mixin ClientOptions cluster) {
         try (AustralisClient client = cluster.connect("client")) {
             printProgress(client.releaseCluster() ? "The cluster is released." : "The cluster is not held.");

@@ -14,8 +14,6 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token is valid in the backups of all nodes. */
@@ -100,93 +98,24 @@ class RestoreHoldTest {
     }
 
     @Test
-    void rebootOfAllNodesHoldsOnlyTokensWithoutTheAdminRoleUntilTheRelease() {
-        rebootNodes(nodes);
+    void rebootOfAllNodesNeedsNoRelease() {
+        nodes.forEach(SimulatedProcess::powerOff);
+        nodes.forEach(SimulatedProcess::restart);
         script.commitSegment(1, 0, 1);
-        assertThat(nodes).noneMatch(this::acceptsToken);
-
-        assertThat(releaseCluster()).isTrue();
-        script.world.runUntil(() -> nodes.stream().allMatch(this::acceptsToken), 5 * SECOND);
-    }
-
-    @Test
-    void undeclaredSnapshotRestoreAcceptsNoRevokedToken() {
-        revokeToken();
-        restoreSnapshots();
-
-        assertThat(script.world.tryRunUntil(() -> nodes.stream().anyMatch(this::acceptsToken), 30 * SECOND))
-                .isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 10, 100, 300, 1000, 2000})
-    void restartOfTheProcessesDoesNotHideTheReboot(int delayMillis) {
-        revokeToken();
-        restoreSnapshots();
-        script.world.runFor(delayMillis * SECOND / 1000);
-        nodes.forEach(SimulatedProcess::crash);
-        nodes.forEach(SimulatedProcess::restart);
-
-        assertThat(script.world.tryRunUntil(() -> nodes.stream().anyMatch(this::acceptsToken), 30 * SECOND))
-                .isFalse();
-    }
-
-    @Test
-    void rebootsThatOneVoterOutlivesAndRestartsOfAllProcessesNeedNoRelease() {
-        for (String survivor :
-                script.cluster.getEndpoint(nodes.getFirst().getName()).config().catalogVoters()) {
-            rebootNodes(nodes.stream()
-                    .filter(node -> !node.getName().equals(survivor))
-                    .toList());
-            script.world.runFor(10 * SECOND);
-        }
-        nodes.forEach(SimulatedProcess::crash);
-        nodes.forEach(SimulatedProcess::restart);
-        script.world.runFor(10 * SECOND);
 
         assertThat(nodes).allMatch(this::acceptsToken);
-    }
-
-    @Test
-    void firstTokenWithoutTheAdminRoleAfterARebootNeedsNoRelease() {
-        revokeToken();
-        rebootNodes(nodes);
-        script.world.runFor(10 * SECOND);
-        createTokenAndBackups();
-
-        assertThat(nodes).allMatch(this::acceptsToken);
-    }
-
-    @Test
-    void rebootedNodeThatIsCutOffServesItsRegion() {
-        script.world.getNetwork().isolate(nodes.getLast().getName());
-        rebootNodes(List.of(nodes.getLast()));
-
-        assertThat(script.world.tryRunUntil(() -> acceptsToken(nodes.getLast()), 12 * SECOND))
-                .isTrue();
     }
 
     @Test
     @ExpectedToFail(value = "N860", withExceptions = AssertionError.class)
-    void snapshotOfACutOffNodeAcceptsNoRevokedToken() {
+    void undeclaredSnapshotRestoreAcceptsNoRevokedToken() {
         revokeToken();
-        script.world.getNetwork().isolate(nodes.getLast().getName());
-        restoreSnapshots();
-
-        assertThat(script.world.tryRunUntil(() -> acceptsToken(nodes.getLast()), 30 * SECOND))
-                .isFalse();
-    }
-
-    private void restoreSnapshots() {
         nodes.forEach(SimulatedProcess::powerOff);
         nodes.forEach(node -> node.restoreDisk(backups.get(nodes.indexOf(node))));
-        script.cluster.getCatalogChecker().recordRestore();
         nodes.forEach(SimulatedProcess::restart);
-    }
 
-    private static void rebootNodes(List<SimulatedProcess> rebootedNodes) {
-        rebootedNodes.forEach(SimulatedProcess::powerOff);
-        rebootedNodes.forEach(SimulatedProcess::restart);
+        assertThat(script.world.tryRunUntil(() -> nodes.stream().anyMatch(this::acceptsToken), 10 * SECOND))
+                .isFalse();
     }
 
     private void revokeToken() {

@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
@@ -23,11 +22,7 @@ public final class Authenticator {
     private static final long NO_CATALOG = -1;
     private static final int MAX_FOREIGN_TOKEN_COUNT = 10_000;
 
-    private record Tokens(
-            long catalogVersion,
-            Map<String, Principal> principalsByHash,
-            String refusal,
-            Predicate<Principal> isExempt) {}
+    private record Tokens(long catalogVersion, Map<String, Principal> principalsByHash, String refusal) {}
 
     private final @Nullable String nodeTokenHash;
     private volatile Principal initialAdmin;
@@ -36,7 +31,7 @@ public final class Authenticator {
     private final Set<BearerToken> foreignTokens = ConcurrentHashMap.newKeySet();
 
     private @Nullable Supplier<CompletableFuture<?>> synchronizer;
-    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of(), "", _ -> true);
+    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of(), "");
     private volatile Set<String> removedNodes = Set.of();
     private volatile boolean ownNodeRemoved;
 
@@ -66,19 +61,17 @@ public final class Authenticator {
 
     /** Replaces the valid tokens. Call it on the event loop. */
     public void setTokens(long catalogVersion, List<Principal> principals) {
-        setTokens(catalogVersion, principals, "", _ -> true);
+        setTokens(catalogVersion, principals, "");
     }
 
-    /** Unless {@code refusal} is empty, a token that is not exempt gets UNAVAILABLE with that message. */
-    public void setTokens(
-            long catalogVersion, List<Principal> principals, String refusal, Predicate<Principal> isExempt) {
+    /** Unless {@code refusal} is empty, every token but {@code admin.token}, which no backup contains, gets UNAVAILABLE with that message. */
+    public void setTokens(long catalogVersion, List<Principal> principals, String refusal) {
         Tokens previous = tokens;
         tokens = new Tokens(
                 catalogVersion,
                 principals.stream()
                         .collect(Collectors.toMap(Principal::tokenHash, principal -> principal, (first, _) -> first)),
-                refusal,
-                isExempt);
+                refusal);
         if (previous.principalsByHash().values().stream().anyMatch(this::isRevoked)) {
             revocationListeners.forEach(Runnable::run);
         }
@@ -130,9 +123,7 @@ public final class Authenticator {
         Tokens current = tokens;
         BearerToken token = BearerToken.parse(tokenText);
         Principal principal = current.principalsByHash().get(token.hash());
-        if (principal != null
-                && !current.refusal().isEmpty()
-                && !current.isExempt().test(principal)) {
+        if (principal != null && !current.refusal().isEmpty() && !principal.equals(initialAdmin)) {
             throw new AustralisException(AustralisException.Code.UNAVAILABLE, current.refusal());
         }
         if (principal != null) {

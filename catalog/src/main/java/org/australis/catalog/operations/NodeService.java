@@ -20,7 +20,6 @@ import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.placement.NodeProbe;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.catalog.raft.CatalogVoter;
-import org.australis.catalog.security.RebootHoldEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
@@ -80,15 +79,12 @@ public final class NodeService {
         return catalog.commitTransaction(Transaction.create()).thenCompose(_ -> {
             CatalogSnapshot snapshot = catalog.getReceivedState();
             endpoint.authenticator().requireValidToken(caller.principal().tokenHash());
-            if (RestoreHoldEntry.describeHold(snapshot).isEmpty()
-                    && RebootHoldEntry.describeHold(snapshot).isEmpty()) {
+            if (snapshot.find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) == null) {
                 return CompletableFuture.completedFuture(new NodeMethods.ReleaseResponse(false));
             }
             Transaction transaction = Transaction.create();
             transaction.requireUnchanged(snapshot, RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
             transaction.delete(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
-            transaction.requireUnchanged(snapshot, RebootHoldEntry.KIND, RebootHoldEntry.NAME);
-            transaction.delete(RebootHoldEntry.KIND, RebootHoldEntry.NAME);
             return caller.check()
                     .requireWaiting()
                     .thenCompose(_ -> catalog.commitTransaction(transaction))

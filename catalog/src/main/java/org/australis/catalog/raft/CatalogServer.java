@@ -1,10 +1,7 @@
 package org.australis.catalog.raft;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.CatalogProtocol;
 import org.australis.catalog.CatalogProtocol.SubmitRequest;
@@ -49,9 +46,7 @@ final class CatalogServer {
     private @Nullable RaftReplica replica;
 
     private boolean publicationScheduled;
-
-    /** The term in which each transaction of {@link #restores} was last appended, by request id. */
-    private final Map<Long, Integer> holdTerms = new HashMap<>();
+    private int restoreAppendedTerm;
 
     CatalogServer(Endpoint endpoint, DurableRaftStore store, VoterRestores restores) {
         this.restores = restores;
@@ -84,10 +79,7 @@ final class CatalogServer {
         publishState();
         if (replica != null) {
             if (restores.hasUnresolvedRestore()) {
-                appendHold(replica, restores.getRestoreTransaction(), restores::resolveRestores);
-            }
-            if (restores.hasUnresolvedReboot()) {
-                appendHold(replica, restores.getRebootTransaction(), restores::resolveReboot);
+                recordRestore(replica);
             }
             for (PendingRequest pending : List.copyOf(pendingRequests)) {
                 advanceRequest(replica, pending);
@@ -96,11 +88,13 @@ final class CatalogServer {
     }
 
     /** The entry precedes every request of the term, so each partition that is created after the restore follows it. */
-    private void appendHold(RaftReplica currentReplica, TransactionPart part, Runnable commitCallback) {
+    private void recordRestore(RaftReplica currentReplica) {
+        TransactionPart part = restores.getEntryTransaction();
         int term = currentReplica.getNode().getTerm().getTerm();
         if (currentReplica.getStateMachine().findOutcome(part.computeRequestId()) != null) {
-            store.runWhenDurable(commitCallback);
-        } else if (currentReplica.isLeader() && !Objects.equals(holdTerms.put(part.computeRequestId(), term), term)) {
+            store.runWhenDurable(restores::resolveRestores);
+        } else if (currentReplica.isLeader() && restoreAppendedTerm != term) {
+            restoreAppendedTerm = term;
             replicatePart(currentReplica, part, term);
         }
     }

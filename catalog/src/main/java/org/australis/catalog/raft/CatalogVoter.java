@@ -44,9 +44,7 @@ public final class CatalogVoter {
                 new VoterRecovery(endpoint.environment(), store, store.getId().equals(freshId));
         this.network = new VoterNetwork(endpoint, new NetworkListener());
         this.lostLog = new LostLog(endpoint, store, catalog, network);
-        boolean hasState = catalog.hasOpenedStoredCopy() || !store.getId().equals(freshId);
-        this.restores = new VoterRestores(
-                endpoint.environment(), recovery.isDiskRolledBack(), hasState && !recovery.hasBootMemory());
+        this.restores = new VoterRestores(endpoint.environment(), recovery.isDiskRolledBack());
         this.server = new CatalogServer(endpoint, store, restores);
     }
 
@@ -210,7 +208,6 @@ public final class CatalogVoter {
                 lostLog.getCopyVersion(),
                 store.isVoting(),
                 restores.hasUnresolvedRestore(),
-                restores.hasUnresolvedReboot(),
                 store.getVoteFloor(),
                 recovery.getBarrierRequestId(),
                 barriers.listBarriers(),
@@ -229,9 +226,6 @@ public final class CatalogVoter {
         public void onHello(VoterHello hello, Map<VoterId, TermAndIndex> observedProgress) {
             if (hello.voting() && !hello.restored() && hello.founders().equals(store.getFounders())) {
                 restores.resolveRestores();
-                if (!hello.rebooted()) {
-                    restores.resolveReboot();
-                }
             }
             if (store.getProgress().isBefore(observedProgress.getOrDefault(store.getId(), TermAndIndex.INITIAL))) {
                 resetIdentity("its disk is older than what it has acknowledged to "

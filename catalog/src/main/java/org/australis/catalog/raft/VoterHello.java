@@ -13,7 +13,6 @@ import org.australis.core.wire.WireWriter;
  * @param copyVersion the version of the sender's catalog copy
  * @param voting false while the sender is a learner or has no group
  * @param restored whether the sender has an {@linkplain VoterRestores unresolved restore}
- * @param rebooted whether the sender has an {@linkplain VoterRestores unresolved reboot}
  * @param voteFloor the sender's term and the end of its log
  * @param barrierRequestId not 0 if the sender asks the leader for a barrier
  * @param barriers the barriers that the sender has committed
@@ -26,7 +25,6 @@ record VoterHello(
         long copyVersion,
         boolean voting,
         boolean restored,
-        boolean rebooted,
         VoteFloor voteFloor,
         long barrierRequestId,
         List<RecoveryBarriers.Barrier> barriers,
@@ -38,7 +36,6 @@ record VoterHello(
                 VoterId.readList(reader),
                 reader.readBoolean(),
                 reader.readVarLong(),
-                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean(),
                 VoteFloor.read(reader),
@@ -55,7 +52,6 @@ record VoterHello(
         writer.writeVarLong(copyVersion);
         writer.writeBoolean(voting);
         writer.writeBoolean(restored);
-        writer.writeBoolean(rebooted);
         voteFloor.write(writer);
         writer.writeLong(barrierRequestId);
         writer.writeList(barriers, RecoveryBarriers.Barrier::write);

@@ -52,11 +52,6 @@ final class VoterRecovery {
         return isDiskRolledBack;
     }
 
-    /** Returns whether a process of this voter has sent a message since the machine has booted. */
-    boolean hasBootMemory() {
-        return bootMemoryValue != null;
-    }
-
     State getState() {
         if (state == State.CATCHING_UP && !store.getVoteFloor().position().isBefore(floor.position())) {
             state = State.RECOVERED;

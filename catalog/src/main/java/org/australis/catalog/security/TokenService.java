@@ -1,7 +1,6 @@
 package org.australis.catalog.security;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
@@ -9,8 +8,6 @@ import org.australis.catalog.Transaction;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.TokenMethods;
-import org.australis.protocol.security.Principal;
-import org.australis.protocol.security.Role;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.Caller;
 import org.australis.transport.rpc.Rpc;
@@ -73,13 +70,8 @@ public final class TokenService {
 
     private void applyCatalog(CatalogSnapshot snapshot) {
         if (snapshot.getVersion() > 0) {
-            // The backup may lack the revocation of any of its tokens. The file admin.token is not part of it.
-            Predicate<Principal> isExempt = catalog.describeRestoreHold().isEmpty()
-                    ? principal -> principal.role() == Role.ADMIN
-                    : endpoint.authenticator().getInitialAdmin()::equals;
             endpoint.authenticator()
-                    .setTokens(
-                            snapshot.getVersion(), readEntry(snapshot).tokens(), catalog.describeTokenHold(), isExempt);
+                    .setTokens(snapshot.getVersion(), readEntry(snapshot).tokens(), catalog.describeRestoreHold());
         }
     }
 
@@ -96,10 +88,6 @@ public final class TokenService {
                     Transaction transaction = Transaction.create();
                     transaction.requireUnchanged(snapshot, TokensEntry.KIND, TokensEntry.NAME);
                     transaction.put(TokensEntry.KIND, TokensEntry.NAME, change.apply(readEntry(snapshot)));
-                    if (!RebootHoldEntry.hasNonAdminToken(snapshot)) {
-                        // A token that is created after the reboot has no lost revocation.
-                        transaction.delete(RebootHoldEntry.KIND, RebootHoldEntry.NAME);
-                    }
                     return caller.check().requireWaiting().thenCompose(_ -> catalog.commitTransaction(transaction));
                 })
                 .thenCompose(applied -> applied

@@ -216,7 +216,7 @@ public final class StatusService {
             return new ClusterStatus(
                     catalog.isAvailable() && topology.isMeasured(),
                     catalog.isAvailable(),
-                    catalog.describeTokenHold(),
+                    catalog.describeRestoreHold(),
                     nodeStatuses,
                     listLinks(topology),
                     streamStatuses,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one node can see it. Timestamps are event-time nanoseconds.
  *
  * @param ready whether the catalog is available and the round trips between all regions have been measured
- * @param restoreHold why a restore or a reboot makes the answering node refuse input or tokens, or empty
+ * @param restoreHold why a restore makes the answering node refuse input, or empty
  */
 public record ClusterStatus(
         boolean ready,
