@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
@@ -186,7 +187,10 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
         if (reader != null) {
             return from >= reader.getCursor()
                     && (reader.isAssigned(from)
-                            || (!isBlocked(from) && isBehind(from, minBacklogDuration) && from < findBacklogEnd()));
+                            || (!isBlocked(from)
+                                    && isBehind(from, minBacklogDuration)
+                                    && from < findBacklogEnd()
+                                    && findOpenWindowStarts().allMatch(start -> start > from)));
         }
         long probeTime = Timestamps.add(from, minBacklogDuration);
         // The lane's own first read skips the time before the first row, which jobs would have to search.
@@ -276,9 +280,14 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
 
     /** Returns whether the scans would have to read the whole backlog even after installing a current state. */
     private boolean isInOpenWindows() {
+        return findOpenWindowStarts()
+                .allMatch(start -> start <= getState().getLane().getCursor());
+    }
+
+    /** Returns where each scan warms up for the committed frontier. A job reads from there, however short its span. */
+    private LongStream findOpenWindowStarts() {
         return scanPorts.stream()
-                .allMatch(port -> getState().getProgram().findScanStart(port, union.getStableFrontier())
-                        <= getState().getLane().getCursor());
+                .mapToLong(port -> getState().getProgram().findScanStart(port, union.getStableFrontier()));
     }
 
     /** Ends a step that waits for input from the lane's previous source. */
