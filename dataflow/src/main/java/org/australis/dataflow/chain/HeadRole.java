@@ -136,10 +136,16 @@ final class HeadRole {
             mainTree = null;
             isMainTreeAbandoned = false;
         } else if (mainTree == null || !trees.contains(mainTree)) {
-            isMainTreeAbandoned &= !(demand.needsHistory() && replica.hasUnreachableStream());
+            isMainTreeAbandoned &= !(demand.needsHistory() && replica.hasUnreachableStream())
+                    && trees.stream()
+                            .noneMatch(own ->
+                                    isOutdated(own) && demand.usedTreeIds().contains(own.tree.id()));
             mainTree = condition.timeliness() == Timeliness.BLOCKED && !isMainTreeAbandoned
                     ? findOrStartTree(ownRoute, true)
                     : null;
+        } else if (isOutdated(mainTree) && demand.usedTreeIds().contains(mainTree.tree.id())) {
+            // It continues until the last stage prefers its successor.
+            mainTree = findOrStartTree(ownRoute, true);
         } else if (context.getNowNanos() - mainTree.lastUseNanos
                 > (condition.lacksInput() || demand.usedTreeIds().isEmpty()
                         ? context.getRetentionNanos()
@@ -149,11 +155,16 @@ final class HeadRole {
         }
     }
 
+    private static boolean isOutdated(OwnTree own) {
+        return own.tree.hasStableRoot() && own.driver.isOutdated();
+    }
+
     private @Nullable OwnTree findOrStartTree(Route route, boolean hasStableRoot) {
         long now = context.getNowNanos();
         for (OwnTree own : trees) {
             if (own.tree.route().equals(route)
                     && own.tree.hasStableRoot() == hasStableRoot
+                    && !isOutdated(own)
                     && (now - own.creationNanos <= (hasStableRoot ? context.getSlackNanos() : demandTimeoutNanos)
                             || (hasStableRoot
                                     && sender.getDemand().timelyTreeIds().contains(own.tree.id())))) {

@@ -17,6 +17,9 @@ public interface LocalReplica {
         /** The lanes pause unless {@code isNeeded}. {@code resultFrontier} is that of the demand. */
         void setDemand(boolean isNeeded, boolean allowsSnapshots, long resultFrontier);
 
+        /** Returns whether the newest output lacks earlier input that a tree from the present stable state would have. */
+        boolean isOutdated();
+
         /** Continues if the log has become writable. */
         void resumeSteps();
 

@@ -14,6 +14,11 @@ interface LaneHooks {
         return true;
     }
 
+    /** See {@link LaneInput#hasFixedRoot}. */
+    default boolean hasFixedRoot() {
+        return false;
+    }
+
     /** Returns whether the other fragments have the memory for their part of a snapshot. */
     default boolean allowsSnapshots() {
         return true;

@@ -23,6 +23,11 @@ interface LaneInput {
     /** Returns the time from which a later version of the query has the output, or {@code Timestamps.END}. No lane passes it. */
     long getVersionEnd();
 
+    /** Returns whether the stable lane is the root of a tree, which reads no input. */
+    default boolean hasFixedRoot() {
+        return false;
+    }
+
     /** Returns the coverage from {@code from} until it changes, or until {@code limit}. */
     Coverage findCoverage(long from, long limit);
 }

@@ -70,6 +70,8 @@ final class LaneSet {
     /** Recent positions of the foremost lane, oldest first. A trailing fork warms up from one, and then skips no input. */
     private final List<Lane> snapshots = new ArrayList<>();
 
+    private final StalenessTimer staleness = new StalenessTimer();
+
     private long overdueFrontier = Timestamps.BEGINNING;
     private long failedStepEnd = Timestamps.BEGINNING;
     private int nextLaneNumber = 1;
@@ -308,7 +310,7 @@ final class LaneSet {
 
         // Input that has waited this long for a trailing lane is backlog.
         overdueInput.removeBefore(Timestamps.subtract(getForemostLane().getFrontier(), HORIZON));
-        return tryForkHistoryLane(nowNanos);
+        return tryForkHistoryLane(nowNanos) || tryForkRefreshLane(nowNanos);
     }
 
     /** Returns whether a trailing lane that reads {@code readStreams} could only repeat the output of the foremost lane. */
@@ -359,8 +361,39 @@ final class LaneSet {
             return false;
         }
         BitSet unavailable = input.findCoverage(from, from + 1).unavailable();
-        return !StreamSets.isSubset(unavailable, parent.getOmittedStreams())
+        // A root does not read even the available input, such as the open window of a later stage's scan. A root that
+        // the
+        // stable lanes are leaving far behind is replaced instead.
+        boolean isBlockedRoot = input.hasFixedRoot()
+                && parent.equals(getStableLane())
+                && input.getStableFrontier() < Math.min(overdueFrontier, Timestamps.add(parent.getFrontier(), HORIZON));
+        return (isBlockedRoot || !StreamSets.isSubset(unavailable, parent.getOmittedStreams()))
                 && tryAddChild(parent, new Fork(from, parent.getFrontier(), from, unavailable, false), nowNanos);
+    }
+
+    /** Input that always lags arrives behind the foremost lane, and the stable lane that reads it never passes that lane. */
+    private boolean tryForkRefreshLane(long nowNanos) {
+        Lane stable = getStableLane();
+        Lane foremost = getForemostLane();
+        long lag = Timestamps.subtract(foremost.getFrontier(), stable.getFrontier());
+        // The new lane repeats that much input, so this period limits it to the work of one further lane.
+        boolean isDue = staleness.checkStaleness(
+                this, stable, input.getStableFrontier(), nowNanos, Math.max(lag, SNAPSHOT_INTERVAL));
+        if (!isDue
+                || stable.getCursor() < failedStepEnd
+                || !tryAddChild(
+                        stable,
+                        new Fork(
+                                stable.getCursor(),
+                                stable.getFrontier(),
+                                foremost.getFrontier(),
+                                foremost.getOmittedStreams(),
+                                false),
+                        nowNanos)) {
+            return false;
+        }
+        staleness.restart();
+        return true;
     }
 
     /** A new lane reads what is buffered. Only a trailing one fetches, and only if the overdue input itself is not buffered. */

@@ -103,7 +103,7 @@ final class LaneStates implements LaneSet.Listener {
         LaneState stable = getStableState();
         stable.endStep();
         lanes.recordStep(stable.getLane(), to, nowNanos);
-        stable.setOperators(slice.createNextOperators(stable.getProgram()));
+        stable.setOperators(slice.createNextOperators(stable.getOperators()));
         lanes.skipStableOutput(
                 stable.getOperators().findInputStart(), stable.getLane().getFrontier());
     }

@@ -127,6 +127,11 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     }
 
     @Override
+    public boolean hasFixedRoot() {
+        return hooks.hasFixedRoot();
+    }
+
+    @Override
     public Coverage findCoverage(long from, long limit) {
         return inputs.findCoverage(from, limit);
     }

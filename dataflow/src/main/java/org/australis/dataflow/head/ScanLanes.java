@@ -38,8 +38,11 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private final LaneDriver driver;
     private final LaneSet lanes;
     private final LaneSet replicaLanes;
+    private final LaneDriver replicaDriver;
+    private final StalenessTimer staleness = new StalenessTimer();
     private final Runnable tickListener;
     private final long rootTime;
+    private final boolean hasStableRoot;
     private final Map<Lane, AnnouncedLane> announcedLanes = new HashMap<>();
     private int nextLaneNumber = LaneEvent.STABLE_ROOT + 1;
     private long outputFrontier = Timestamps.BEGINNING;
@@ -53,9 +56,11 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     ScanLanes(Head replica, LaneOperators root, long outputFrom, boolean hasStableRoot, EventLog log) {
         context = replica.context;
         replicaLanes = replica.lanes;
+        replicaDriver = replica.driver;
         DeployedQuery query = replica.query;
         OriginTimeline timeline = replica.union.getTimeline();
         this.log = log;
+        this.hasStableRoot = hasStableRoot;
         graph = new PlanGraph(query.getEntry().plan());
         rootTime = root.getStageCursor();
         HeadProgram program = root.getProgram();
@@ -121,6 +126,28 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
         allowsSnapshots = newAllowsSnapshots;
         isNeeded = newIsNeeded;
         resultFrontier = frontier;
+    }
+
+    @Override
+    public boolean isOutdated() {
+        Lane stable = replicaLanes.getStableLane();
+        boolean isStale = staleness.checkStaleness(
+                lanes,
+                stable,
+                union.getStableFrontier(),
+                context.environment().clock().monotonicNanos(),
+                LaneSet.HORIZON / 2);
+        boolean lacksHistory = lanes.getLookback() > LaneSet.HORIZON
+                && lanes.getForemostLane().hasSkippedInput()
+                && stable.getFrontier() >= Timestamps.add(lanes.getStableLane().getFrontier(), LaneSet.HORIZON)
+                && union.getStableFrontier() < Timestamps.add(stable.getFrontier(), LaneSet.HORIZON)
+                && replicaDriver.isStableLaneBlocked();
+        return (isStale && stable.getFrontier() > rootTime) || lacksHistory;
+    }
+
+    @Override
+    public boolean hasFixedRoot() {
+        return hasStableRoot;
     }
 
     @Override

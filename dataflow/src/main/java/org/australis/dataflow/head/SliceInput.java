@@ -55,9 +55,13 @@ final class SliceInput {
     }
 
     /** Returns the lane's operators after the last chunk. Those that only the job has run must warm up before they read rows again. */
-    LaneOperators createNextOperators(HeadProgram program) {
-        return stagePipeline == null
-                ? LaneOperators.createEmpty(program, to, Timestamps.BEGINNING)
-                : new LaneOperators(program, stagePipeline, to, Timestamps.BEGINNING);
+    LaneOperators createNextOperators(LaneOperators current) {
+        HeadProgram program = current.getProgram();
+        if (stagePipeline != null) {
+            return new LaneOperators(program, stagePipeline, to, Timestamps.BEGINNING).continueScans(current);
+        }
+        // The input before that of the current operators may be trimmed, since a checkpoint can have their state.
+        LaneOperators empty = LaneOperators.createEmpty(program, to, Timestamps.BEGINNING);
+        return empty.findInputStart() > current.findInputStart() ? empty : current;
     }
 }

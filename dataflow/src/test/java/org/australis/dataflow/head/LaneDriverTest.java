@@ -11,9 +11,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.feed.AbsentSpan;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.replay.ReplaySlice;
 import org.australis.protocol.feed.MissingInput;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,19 @@ class LaneDriverTest {
 
         assertThat(head.listStableCounts()).containsExactly(20L);
         assertThat(head.countProcessedRows()).isEqualTo(20);
+    }
+
+    @Test
+    void laneThatStopsWithinAJobNeedsNoInputBeforeThatOfItsCheckpoint() {
+        LaneStates states = new HeadFixture(10 * SECOND, SECOND).getDriver().getStates();
+        long inputStart = states.getStableState().getOperators().findInputStart();
+        long to = 10 * SECOND + HeadFixture.TICK;
+        ReplaySlice slice = new ReplaySlice(10 * SECOND, to, List.of(List.of()), 0, 0, ChunkedBytes.EMPTY);
+
+        states.finishSlice(new SliceInput(slice, List.of(), slice.from(), to), to, 0);
+
+        assertThat(states.getStableState().getOutputFrontier()).isEqualTo(to);
+        assertThat(states.getLanes().getStableLane().getCursor()).isEqualTo(inputStart);
     }
 
     @Test
