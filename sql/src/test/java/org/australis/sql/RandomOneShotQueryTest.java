@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.sql.oneshot.Execution;
 import org.australis.sql.oneshot.OneShotQuery;
 import org.australis.sql.syntax.SqlText;
@@ -23,6 +25,16 @@ class RandomOneShotQueryTest {
 
     @Test
     void randomQueriesMatchDuckDb() throws Exception {
+        compareQueries(new Span(Timestamps.BEGINNING, Timestamps.END));
+    }
+
+    /** No row is near the ends of this span, so none may be omitted as incomplete. */
+    @Test
+    void randomQueriesOfOpenAndTrimmedInputMatchDuckDb() throws Exception {
+        compareQueries(new Span(Timestamps.MIN_ROW_TIME, Timestamps.MAX_ROW_TIME));
+    }
+
+    private static void compareQueries(Span extent) throws Exception {
         QueryGrammar grammar = new QueryGrammar();
         grammar.addRules("one-shot-queries.grammar");
         List<String> failures = new ArrayList<>();
@@ -34,7 +46,7 @@ class RandomOneShotQueryTest {
                 for (int index = 0; index < QUERIES_PER_DATA_SET; index++) {
                     QueryGrammar.Query query = grammar.generateQuery((long) dataSet * QUERIES_PER_DATA_SET + index);
                     try {
-                        nonEmptyCount += Integer.signum(verifyQuery(query, rowsByTable, oracle));
+                        nonEmptyCount += Integer.signum(verifyQuery(query, rowsByTable, extent, oracle));
                     } catch (AssertionError | RuntimeException | SQLException failure) {
                         if (String.valueOf(failure.getMessage()).contains("more than 300 SELECTs")) {
                             refusedCount++;
@@ -54,9 +66,12 @@ class RandomOneShotQueryTest {
         assertThat(nonEmptyCount).isGreaterThan(QUERY_COUNT * 2 / 3);
     }
 
-    private static int verifyQuery(QueryGrammar.Query query, Map<String, Batch> rowsByTable, DuckDbOracle oracle)
+    private static int verifyQuery(
+            QueryGrammar.Query query, Map<String, Batch> rowsByTable, Span extent, DuckDbOracle oracle)
             throws SQLException {
         MemoryInput input = new MemoryInput(rowsByTable);
+        input.retainedFrom = extent.from();
+        input.frontier = extent.to();
         OneShotQuery select = new OneShotQuery(SqlText.of(query.select()), TestTables.CATALOG, List.of(), 0);
         List<String> rows = new ArrayList<>();
         select.execute(
