@@ -221,6 +221,9 @@ class PostgresProtocolTest extends SelectFixture {
         'a_b' OPERATOR(pg_catalog.!~~) CASE WHEN 'x' LIKE E'\\\\x' THEN 'a\\_b' END ==> f
         'a\\b' LIKE ('a\\b') ESCAPE '' ==> t
         extract(epoch from '2020-01-01 00:00:00.25'::timestamptz) ==> 1577836800.250000
+        CAST(extract(epoch from TIMESTAMP '2020-01-01 00:00:00.123') * 1000 AS BIGINT) ==> 1577836800123
+        SUM(extract(epoch from ts)) FROM detections WHERE beam = 1 ==> 15778368049995.000000
+        TO_TIMESTAMP(extract(epoch from TIMESTAMP '2020-01-01 00:00:00.25')) ==> 2020-01-01 00:00:00.25+00
         floor(extract(epoch from TIMESTAMP '2020-01-01 00:00:00.75') / 0.5) * 0.5 ==> 1577836800.5
         """)
     void patternsAndEpochsHaveTheMeaningOfPostgres(String selectList, String expectedValue) throws SQLException {

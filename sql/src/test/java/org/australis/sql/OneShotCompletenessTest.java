@@ -140,6 +140,33 @@ class OneShotCompletenessTest {
                 "table a is complete only up to 1969-12-31T23:58:00Z");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT MIN(ts) AS ts FROM TABLE(TUMBLE($a, DESCRIPTOR(ts), INTERVAL '1' SECOND)), (VALUES (1)) v (n) GROUP BY window_start",
+                "SELECT ts FROM TABLE(TUMBLE($a, DESCRIPTOR(ts), INTERVAL '1' SECOND)), (VALUES (1)) v (n) QUALIFY RANK() OVER (PARTITION BY window_end ORDER BY ts) = 1",
+                "SELECT window_start AS ts FROM TABLE(SESSION($a, DESCRIPTOR(ts), INTERVAL '0.2' SECOND)) GROUP BY window_start, window_end",
+                "SELECT ts FROM TABLE(SESSION($a, DESCRIPTOR(ts), INTERVAL '0.2' SECOND))",
+                "SELECT window_start AS ts FROM TABLE(SESSION($a, DESCRIPTOR(ts), INTERVAL '0.2' SECOND)) UNION ALL SELECT ts FROM b",
+                "SELECT ts FROM TABLE(CLUSTER($a, DESCRIPTOR(ts), INTERVAL '0.2' SECOND, DESCRIPTOR(beam), 1, INTERVAL '1' SECOND))"
+            })
+    void rowOfAWithheldWindowDoesNotCountAsAbsent(String form) {
+        for (String table : List.of("TABLE a", "(SELECT * FROM a LIMIT 1000)")) {
+            String select = "SELECT ts FROM (SELECT ts FROM a UNION ALL SELECT ts - INTERVAL '0.001' SECOND FROM a) l"
+                    + " WHERE NOT EXISTS (SELECT 1 FROM (" + form.replace("$a", table) + ") r WHERE r.ts = l.ts)";
+            input.frontiersByTable.clear();
+            List<String> finalRows = runSelect(select);
+            for (long frontier = 0; frontier < FRONTIER; frontier += 300 * Timestamps.MILLISECOND) {
+                input.frontiersByTable.put("a", frontier);
+                input.frontiersByTable.put("b", frontier - Timestamps.SECOND);
+                assertThat(runSelect(select))
+                        .as("%s ends at %d", table, frontier)
+                        .isNotEmpty()
+                        .isSubsetOf(finalRows);
+            }
+        }
+    }
+
     @Test
     void laggingStreamFailsNoSelectOfEarlierOrUnnamedTimes() {
         Map<String, Batch> distantRows =

@@ -293,14 +293,14 @@ final class DialectTranslator {
                 return replaceTokens(first, closeIndex, value == null ? NULL_TEXT : quoteText(value));
             }
             case "extract" -> {
-                // PostgreSQL's epoch has a fraction.
+                // PostgreSQL's epoch has a fraction. Arithmetic on a DECIMAL of at most 18 digits would overflow.
                 if (matches(openIndex + 1, "EPOCH") && matches(openIndex + 2, "FROM") && closeIndex > openIndex + 2) {
                     replaceTokens(
                             first,
                             openIndex + 2,
-                            "(0.000001 * TIMESTAMPDIFF(MICROSECOND, TIMESTAMP '1970-01-01 00:00:00',");
+                            "(0.000001 * CAST(TIMESTAMPDIFF(MICROSECOND, TIMESTAMP '1970-01-01 00:00:00',");
                     translateRange(openIndex + 3, closeIndex);
-                    return replaceTokens(closeIndex, closeIndex, "))");
+                    return replaceTokens(closeIndex, closeIndex, ") AS DECIMAL(20, 0)))");
                 }
             }
             case "generate_series" -> {

@@ -40,7 +40,9 @@ public final class WindowColumns {
                         : isWindowColumn(join.right(), index - join.left().getColumnCount());
             case Relation.Extension operator
             when index < operator.input().getColumnCount() -> isWindowColumn(operator.input(), index);
-            case Relation.Window _, Relation.Session _, Relation.Cluster _ -> true;
+            case Relation.Window _ -> true;
+            // These emit only whole windows, and the start of one does not bound its rows.
+            case Relation.Session _, Relation.Cluster _ -> index == relation.getColumnCount() - 1;
             default -> false;
         };
     }

@@ -1,12 +1,16 @@
 package org.australis.sql.oneshot;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.australis.core.batch.Batch;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
@@ -38,12 +42,21 @@ final class CompletenessAnalysis {
             Set.of(ScalarFunction.COALESCE, ScalarFunction.GREATEST, ScalarFunction.LEAST);
 
     private final RelationRunner runner;
+    /** The frontier of the continuous part that has the analyzed relations, which ends all of them at once. */
+    private final long enclosingFrontier;
+
+    private final Map<List<Object>, Long> openStartsBySession = new HashMap<>();
 
     /** No missing input affects a row whose {@code value} is in {@code span}. */
     private record Bound(Expression value, Span span) {}
 
     CompletenessAnalysis(RelationRunner runner) {
+        this(runner, Timestamps.END);
+    }
+
+    private CompletenessAnalysis(RelationRunner runner, long enclosingFrontier) {
         this.runner = runner;
+        this.enclosingFrontier = enclosingFrontier;
     }
 
     /** Returns the values of {@code time} for which {@code relation} has all rows that satisfy {@code conjuncts}. */
@@ -66,9 +79,7 @@ final class CompletenessAnalysis {
                     runner.getPosition().locateErrors(() -> request.composeWith(calc.selection())),
                     Lists.map(keys, key -> Expressions.substituteColumns(key, projections)));
         }
-        List<Expression> windowConjuncts = createConjuncts(Lists.map(
-                WindowColumns.listWindowColumns(relation, keys),
-                column -> new Bound(column, findCompleteSpan(relation, request.conjuncts(), column))));
+        List<Expression> windowConjuncts = createConjuncts(listWindowBounds(relation, request.conjuncts(), keys));
         return new Relation.Calc(
                 relation,
                 new Selection(Lists.concatenate(request.conjuncts(), windowConjuncts), request.projections()));
@@ -97,11 +108,20 @@ final class CompletenessAnalysis {
         if (part != null && part.getOutputTimes().isBounded(0)) {
             return findPartSpan(part, bounds);
         }
+        if (part != null && part.findOutputSpan().to() < enclosingFrontier) {
+            return new CompletenessAnalysis(runner, part.findOutputSpan().to())
+                    .findSpan(relation, conjuncts, time, bounds);
+        }
         if (time instanceof Expression.Call call) {
             return findCallSpan(relation, conjuncts, call, bounds);
         }
         Expression.ColumnReference column = (Expression.ColumnReference) time;
-        Span span = findOperatorSpan(relation, conjuncts, column, bounds);
+        return intersectSpans(findOperatorSpan(relation, conjuncts, column, bounds), findBoundedSpan(column, bounds));
+    }
+
+    /** Returns the values of {@code column} that satisfy those of {@code bounds} that depend on it alone. */
+    private Span findBoundedSpan(Expression.ColumnReference column, List<Bound> bounds) {
+        Span span = ALL_TIMES;
         for (Bound bound : bounds) {
             RowTimes times = Expressions.referencesOnly(bound.value(), index -> index == column.index())
                     ? relateToColumn(bound.value(), column)
@@ -119,9 +139,12 @@ final class CompletenessAnalysis {
     }
 
     /** The output of {@code part} is the time, and then the value of each bound. */
-    private static Span findPartSpan(ContinuousPart part, List<Bound> bounds) {
+    private Span findPartSpan(ContinuousPart part, List<Bound> bounds) {
         RowTimes times = part.getOutputTimes();
-        Span span = narrowSpan(part.findOutputSpan(), times.getMinOffset(0), times.getMaxOffset(0));
+        Span span = narrowSpan(
+                intersectSpans(part.findOutputSpan(), new Span(Timestamps.BEGINNING, enclosingFrontier)),
+                times.getMinOffset(0),
+                times.getMaxOffset(0));
         for (int column = 1; column <= bounds.size(); column++) {
             if (times.isBounded(column)) {
                 span = intersectSpans(
@@ -210,10 +233,16 @@ final class CompletenessAnalysis {
         List<Expression> keys = aggregate.keys();
         List<Expression> values =
                 Lists.concatenate(keys, Lists.map(aggregate.aggregations(), CompletenessAnalysis::getSelectedValue));
-        return findInputSpan(
+        List<Expression> inputConjuncts = BlockingRunner.listGroupConjuncts(conjuncts, keys);
+        return findSpan(
                 aggregate.input(),
-                new Selection(BlockingRunner.listGroupConjuncts(conjuncts, keys), List.of(values.get(time.index()))),
-                mapBounds(bounds, value -> Expressions.substituteColumns(value, values)));
+                inputConjuncts,
+                values.get(time.index()),
+                Lists.concatenate(
+                        mapBounds(bounds, value -> Expressions.substituteColumns(value, values)),
+                        aggregate.emitsOpenGroups()
+                                ? List.of()
+                                : listWindowBounds(aggregate.input(), inputConjuncts, keys)));
     }
 
     private Span findExtensionSpan(
@@ -225,11 +254,15 @@ final class CompletenessAnalysis {
         int inputCount = input.getColumnCount();
         List<Expression> inputConjuncts =
                 OperatorPlanner.listKeyConjuncts(conjuncts, BlockingRunner.listPartitionKeys(operator));
-        List<Bound> inputBounds = listInputBounds(bounds, inputCount);
+        boolean isWindowEnd = time.index() >= inputCount && time.index() == operator.getColumnCount() - 1;
+        List<Bound> inputBounds = Lists.concatenate(
+                listInputBounds(bounds, inputCount),
+                isWindowEnd && !(operator instanceof Relation.Window)
+                        ? List.of()
+                        : listOperatorBounds(operator, inputConjuncts, bounds));
         if (time.index() < inputCount) {
             return findSpan(input, inputConjuncts, time, inputBounds);
         }
-        boolean isWindowEnd = time.index() == operator.getColumnCount() - 1;
         return switch (operator) {
             case Relation.Window window ->
                 narrowSpan(
@@ -240,6 +273,76 @@ final class CompletenessAnalysis {
             case Relation.Cluster cluster -> findSpan(input, inputConjuncts, cluster.time(), inputBounds);
             default -> ALL_TIMES;
         };
+    }
+
+    /** Returns bounds of the input rows that {@code operator} does not withhold, and whose windows satisfy {@code outputBounds}. */
+    private List<Bound> listOperatorBounds(
+            Relation.Extension operator, List<Expression> inputConjuncts, List<Bound> outputBounds) {
+        Relation input = operator.input();
+        return switch (operator) {
+            case Relation.Window window -> {
+                Span starts = findBoundedSpan(
+                        new Expression.ColumnReference(input.getColumnCount(), DataType.TIMESTAMP), outputBounds);
+                Span ends = findBoundedSpan(
+                        new Expression.ColumnReference(input.getColumnCount() + 1, DataType.TIMESTAMP), outputBounds);
+                yield List.of(new Bound(
+                        window.time(),
+                        intersectSpans(narrowSpan(starts, 1 - window.size(), 0), narrowSpan(ends, 1, window.size()))));
+            }
+            case Relation.Session session ->
+                List.of(new Bound(
+                        session.time(), new Span(Timestamps.BEGINNING, findOpenStart(session, inputConjuncts))));
+            case Relation.Cluster cluster ->
+                List.of(new Bound(
+                        cluster.time(),
+                        narrowSpan(findCompleteSpan(input, inputConjuncts, cluster.time()), 0, cluster.maxDuration())));
+            default -> listWindowBounds(input, inputConjuncts, BlockingRunner.listPartitionKeys(operator));
+        };
+    }
+
+    /** Returns the earliest start of a session that is open at the frontier, or {@code END}. No duration bounds that, so it reads the input. */
+    private long findOpenStart(Relation.Session session, List<Expression> inputConjuncts) {
+        long frontier = findCompleteSpan(session.input(), inputConjuncts, session.time())
+                .to();
+        if (frontier == Timestamps.END) {
+            return Timestamps.END;
+        }
+        return openStartsBySession.computeIfAbsent(List.of(session, inputConjuncts), _ -> {
+            int inputCount = session.input().getColumnCount();
+            DerivedTable table = DerivedTable.describeStream(inputCount, session.keys(), session.time());
+            Relation sessions = new Relation.Session(
+                    table.relation(), table.getTimeColumn(), session.keys(), session.gap(), session.position());
+            Selection openStarts = new Selection(
+                    List.of(compareTime(
+                            ScalarFunction.GREATER_OR_EQUAL,
+                            new Expression.ColumnReference(inputCount + 2, DataType.TIMESTAMP),
+                            frontier)),
+                    List.of(new Expression.ColumnReference(inputCount + 1, DataType.TIMESTAMP)));
+            Selection inputRequest = new Selection(inputConjuncts, table.values());
+            LongSummaryStatistics starts = new LongSummaryStatistics();
+            Consumer<Batch> output =
+                    rows -> Arrays.stream(rows.getLongs(0), 0, rows.rowCount()).forEach(starts);
+            if (!runner.tryRunBehindPart(
+                    sessions, openStarts, new Relation.Calc(session.input(), inputRequest), output)) {
+                runner.runBlocking(
+                        sessions,
+                        openStarts,
+                        _ -> input -> runner.run(
+                                session.input(),
+                                inputRequest,
+                                rows -> input.accept(DerivedTable.applyTimeColumn(rows, session.position()))),
+                        Timestamps.END,
+                        output);
+            }
+            return starts.getMin();
+        });
+    }
+
+    /** Returns a bound for each window column in {@code keys}, which the rows of the complete windows of {@code relation} satisfy. */
+    private List<Bound> listWindowBounds(Relation relation, List<Expression> conjuncts, List<Expression> keys) {
+        return Lists.map(
+                WindowColumns.listWindowColumns(relation, keys),
+                column -> new Bound(column, findCompleteSpan(relation, conjuncts, column)));
     }
 
     /** Returns a bound of the left side of each constraint. */

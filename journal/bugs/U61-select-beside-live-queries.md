@@ -1,0 +1,15 @@
+# U61: The effect of SELECTs on live queries was unmeasured
+
+Status: ruled out for SELECT; the replay of overlapping large segments was not examined
+
+Listed by a model that read the manual and the journal.
+
+`bench skywatch --scenario healthy --regions 3 --nodes-per-region 1 --rate 40000 --queries _00` ran for 55 s on 4 threads of a busy machine, alternately without and with six HTTP clients.
+Each of those repeated an aggregate over the whole table, so that both slots of every node were in use.
+
+| SELECTs answered | Late rows | p99 latency (ms) | Cores used by the nodes |
+|---|---|---|---|
+| 0, 0, 0 | 0, 0, 0 | 188, 191, 182 | 0.56, 0.60, 0.55 |
+| 734, 800, 697 | 0, 0, 0 | 264, 300, 315 | 2.82, 2.87, 2.72 |
+
+No promise was broken, so nothing was changed. The full rate was not measured.
