@@ -40,7 +40,7 @@ A replacement of a temporal join now fences its versions too, and so needs their
 ## The end of a dropped version
 
 The drain ends at the output limit, which needs no further input. The price is a gap if the old version's input lagged and its successor, which reads other
-streams, already has output. Waiting instead would bring N815 back for the likeliest case, a replacement that leaves the failed site out. Readers get an error at the gap, with the time from which they can read on.
+streams, already has output. Waiting instead would bring N815 back for the likeliest case, a replacement that leaves the failed site out. Readers get an error at the gap, with the time from which they can read on. The gap is [filled](bugs/U9-gap-after-drop.md) once its input arrives.
 
 ## `latest`
 

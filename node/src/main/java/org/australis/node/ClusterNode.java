@@ -107,7 +107,7 @@ public final class ClusterNode {
         new AdminService(endpoint, catalog, streams, status::fetchFragmentStatuses).start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {
-            new VersionCleaner(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
+            new VersionCleaner(endpoint, catalog, status::fetchFragmentStatuses).start();
             new DrainFencer(endpoint, catalog).start();
             new PlanUpgrader(endpoint, catalog, voter::isLeader, status::fetchFragmentStatuses).start();
             new QueryRecoverer(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();

@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import org.australis.catalog.metadata.DrainEntry;
@@ -59,6 +60,28 @@ class StatementInOutageTest {
         assertThat(reader.formatStableValues()).containsExactly("[1.0]");
         assertThat(reader.getFailure()).contains(expectedFailure);
         assertThat(script.cluster.getCatalog().list(DrainEntry.KIND)).isEmpty();
+    }
+
+    @Test
+    void gapThatADropHasLeftIsFilledWhenItsInputArrives() {
+        RecordReader reader = script.createQuery("q", OPTIONS, "SELECT amount FROM readings WHERE stream_id < 3");
+        script.commitSegment(1, 0, 5, new Reading(4, 2));
+        script.commitSegment(2, 0, 1, new Reading(0, 1));
+        script.cluster.executeSql(
+                "CREATE OR REPLACE QUERY q AS SELECT -amount AS amount FROM readings WHERE stream_id = 1");
+        script.commitSegment(1, 5, 6, new Reading(5, 7));
+        script.world.runFor(2 * SECOND);
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(30 * SECOND);
+        assertThat(reader.getFailure()).contains("the record has a gap");
+
+        script.commitSegment(2, 1, 6, new Reading(3, 3));
+        script.world.runFor(15 * SECOND);
+
+        RecordReader laterReader = script.subscribe("q", BEGINNING);
+        script.world.runFor(5 * SECOND);
+        assertThat(laterReader.formatStableValues()).containsExactly("[1.0]", "[3.0]", "[2.0]", "[-7.0]");
+        assertThat(laterReader.getFailure()).contains("query q was dropped");
     }
 
     @Test

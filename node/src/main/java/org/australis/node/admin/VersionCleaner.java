@@ -15,7 +15,9 @@ import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.streams.PartitionCaller;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.transport.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,16 +31,18 @@ public final class VersionCleaner {
 
     private final Scheduler scheduler;
     private final Catalog catalog;
+    private final GapFiller gapFiller;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
 
     private boolean isScheduled;
 
     /** {@code statusFetcher} returns the fragments of a node. */
     public VersionCleaner(
-            Scheduler scheduler,
+            Endpoint endpoint,
             Catalog catalog,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
-        this.scheduler = scheduler;
+        scheduler = endpoint.scheduler();
+        gapFiller = new GapFiller(scheduler, new PartitionCaller(endpoint, catalog));
 
         this.catalog = catalog;
         this.statusFetcher = statusFetcher;
@@ -117,9 +121,12 @@ public final class VersionCleaner {
                     .forEach(earlier -> VersionEntries.deleteVersion(snapshot, earlier, transaction::delete));
         }
         transaction.requireUnchanged(snapshot, QueryEntry.KIND, version.name());
-        return transaction.puts().isEmpty() && transaction.deletes().isEmpty()
-                ? CompletableFuture.completedFuture(false)
-                : catalog.submit(transaction);
+        return gapFiller
+                .planChange(snapshot, version, transaction)
+                .thenCompose(_ ->
+                        transaction.puts().isEmpty() && transaction.deletes().isEmpty()
+                                ? CompletableFuture.completedFuture(false)
+                                : catalog.submit(transaction));
     }
 
     /**
@@ -143,7 +150,9 @@ public final class VersionCleaner {
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
         return snapshot.list(QueryEntry.KIND).stream()
                 .filter(version -> (version.dropped()
-                                ? DrainEntry.find(snapshot, version) != null || lacksRecordEnd(snapshot, version)
+                                ? DrainEntry.find(snapshot, version) != null
+                                        || lacksRecordEnd(snapshot, version)
+                                        || GapFiller.hasGap(snapshot, version)
                                 : version.span().to() != Timestamps.END)
                         || (version.retentionNanos() != Timestamps.END
                                 && version.listVersions(snapshot).size() > 1))

@@ -238,9 +238,9 @@ final class QueryDriver {
     void checkRecord() {
         if (!isPurged) {
             long deliveredEnd = record.getEnd();
-            subscribers.clear();
-            RecordSubscriber reader = subscribe(endpoints.getFirst(), Timestamps.BEGINNING);
-            context.waitUntil(reader::hasEnded, () -> "the last " + reader + " did not end");
+            context.waitUntil(
+                    () -> !hasGapWithRetainedInput(readRecord()), () -> "a gap of " + name + " was not filled");
+            RecordSubscriber reader = readRecord();
             long latestStart = mayExpire ? Math.max(start, computeExpiryTime()) : start;
             if (!isExpired(reader)
                     && !hasUnavoidableGap(reader)
@@ -252,6 +252,24 @@ final class QueryDriver {
             }
         }
         new RecordOracle(List.copyOf(versionsByNumber.values()), streams, start, dropRequestTime).checkRecord(record);
+    }
+
+    private RecordSubscriber readRecord() {
+        subscribers.clear();
+        RecordSubscriber reader = subscribe(endpoints.getFirst(), Timestamps.BEGINNING);
+        context.waitUntil(reader::hasEnded, () -> "the last " + reader + " did not end");
+        return reader;
+    }
+
+    /** A drop ends the subscriptions at a gap whose input has not arrived. Once all input has, only its expiry or a failure leaves one. */
+    private boolean hasGapWithRetainedInput(RecordSubscriber reader) {
+        CatalogSnapshot catalog = context.cluster().getCatalog();
+        return !mayFail
+                && reader.getFailure().contains("stopped before")
+                && reader.findGapEnd() <= context.eventTimeOrigin() + dropRequestTime
+                && catalog.list(QueryEntry.KIND).stream()
+                        .filter(entry -> entry.resolveQueryName().equals(name))
+                        .noneMatch(entry -> readsExpiredInput(catalog, entry, Math.max(start, reader.getFrontier())));
     }
 
     private String drawOptions(QueryVersion version) {
