@@ -27,6 +27,8 @@ import org.australis.protocol.admin.ClusterStatus;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamAdministrationTest {
     private final IngestCluster cluster = new IngestCluster(31);
@@ -261,5 +263,22 @@ class StreamAdministrationTest {
                 name,
                 new QueryEntry(1, name, "", plan, List.of(), BEGINNING, SECOND, END, false, scans, List.of()));
         world.runFor(200 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void memberThatIsLostBeforeTheFirstCommitIsReplaced(int memberIndex) {
+        CompletableFuture<?> creation = cluster.getAdministration()
+                .createStreams(TABLE, IngestCluster.describeSite(0, IngestCluster.HOME, BEGINNING, false));
+        cluster.world.runUntil(
+                () -> !cluster.catalog.getSnapshot().list(PartitionEntry.KIND).isEmpty(), 5 * SECOND);
+
+        cluster.getMember(memberIndex).crash();
+
+        cluster.await(creation);
+        TestSite site = new TestSite(cluster, 0, IngestCluster.HOME, 0);
+        site.start();
+        cluster.world.runFor(2 * SECOND);
+        site.finishAndVerify();
     }
 }

@@ -126,7 +126,8 @@ final class Election {
         Term term = replica.createTermAfter(
                 statuses.values().stream().map(Probes.Status::promisedTerm).reduce(Term.NONE, Term::max));
         replica.owner.promiseTerm(term);
-        if (TakeoverRule.isLogComplete(replica.getEntry(), self, Map.of(self, replica.createStatus(false)))) {
+        if (replica.isTrusted()
+                && TakeoverRule.isLogComplete(replica.getEntry(), self, Map.of(self, replica.createStatus(false)))) {
             startTerm(term, statuses);
         } else {
             probeNodes(statuses.keySet(), term, sealedStatuses -> finishSealing(term, sealedStatuses));

@@ -5,7 +5,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -36,10 +37,10 @@ public final class ReplicaSetPlanner {
         snapshot.list(PartitionEntry.KIND).forEach(entry -> addLoad(entry.members()));
     }
 
-    /** Chooses the first set of a partition among {@code availableNodes}, or throws UNAVAILABLE. */
-    public PartitionEntry planFirstEntry(PartitionId id, Set<String> availableNodes) {
+    /** Chooses the first set of a partition among the nodes that have answered with {@code statuses}, or throws UNAVAILABLE. */
+    public PartitionEntry planFirstEntry(PartitionId id, Map<String, Probes.Status> statuses) {
         List<String> nodes = listCandidates(id.region(), false).stream()
-                .filter(availableNodes::contains)
+                .filter(statuses::containsKey)
                 .toList();
         List<String> members = selectMembers(id.region(), nodes);
         if (members == null || !getRegion(members.getFirst()).equals(id.region())) {
@@ -48,7 +49,10 @@ public final class ReplicaSetPlanner {
                     "too few nodes answer for an ingest partition in region " + id.region() + ": " + nodes);
         }
         addLoad(members);
-        return new PartitionEntry(id, 1, members);
+        Map<String, Long> processIds = new TreeMap<>();
+        members.forEach(node ->
+                processIds.put(node, Objects.requireNonNull(statuses.get(node)).processId()));
+        return new PartitionEntry(id, 1, members, List.of(), List.of(), processIds);
     }
 
     /** Makes later choices avoid these nodes. A primary does more work than a backup. */

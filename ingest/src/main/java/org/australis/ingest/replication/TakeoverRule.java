@@ -33,7 +33,8 @@ final class TakeoverRule {
             if (set.epoch() >= own.lastPosition().term().epoch()
                     && !isOverridden
                     && (witnesses.size() < set.members().size() || hasLostAllCopies(witnesses, statuses.values()))
-                    && witnesses.stream().noneMatch(Probes.Status::trusted)) {
+                    && witnesses.stream()
+                            .noneMatch(witness -> witness.trusted() || isFoundingProcess(entry, witness))) {
                 return false;
             }
         }
@@ -50,6 +51,11 @@ final class TakeoverRule {
                 .filter(set -> set.epoch() >= verifiedEpoch)
                 .allMatch(set -> listWitnesses(set, log.getLastPosition(), statuses).stream()
                         .anyMatch(Probes.Status::current));
+    }
+
+    /** A process that has run since before the first set was recorded has every entry of that set, also before its first commit. */
+    private static boolean isFoundingProcess(PartitionEntry entry, Probes.Status witness) {
+        return entry.epoch() == 1 && entry.joinedProcessIds().containsValue(witness.processId());
     }
 
     /** Returns the epoch of the last term with two entries. A primary without witnesses logs the restore time as its second. */

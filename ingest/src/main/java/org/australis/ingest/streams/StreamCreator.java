@@ -334,7 +334,6 @@ public final class StreamCreator {
                         new Probes.Request(ids.getFirst(), null, Term.NONE, true),
                         endpoint.timeouts().sessionTimeoutNanos())
                 .thenApply(statuses -> {
-                    // The first term needs every member, so one that cannot write could never be replaced.
                     statuses.values().removeIf(Probes.Status::diskFull);
                     // Several disks that fail the test together are more likely slow.
                     if (statuses.values().stream()
@@ -344,7 +343,7 @@ public final class StreamCreator {
                         statuses.values().removeIf(Probes.Status::diskStalled);
                     }
                     return ids.stream()
-                            .map(id -> planner.planFirstEntry(id, statuses.keySet()))
+                            .map(id -> planner.planFirstEntry(id, statuses))
                             .toList();
                 });
     }
