@@ -17,6 +17,7 @@ final class MemoryInput implements SelectInput {
     final List<Request> requests = new ArrayList<>();
     long retainedFrom = Timestamps.BEGINNING;
     long frontier = Timestamps.END;
+    long currentTime = Timestamps.MAX_ROW_TIME;
     /** The frontiers that differ from {@link #frontier}. */
     final Map<String, Long> frontiersByTable = new HashMap<>();
 
@@ -29,6 +30,11 @@ final class MemoryInput implements SelectInput {
 
     MemoryInput(Map<String, Batch> rowsByTable) {
         this.rowsByTable = rowsByTable;
+    }
+
+    @Override
+    public long getCurrentTime() {
+        return currentTime;
     }
 
     @Override

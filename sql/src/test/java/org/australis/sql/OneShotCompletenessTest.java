@@ -180,6 +180,31 @@ class OneShotCompletenessTest {
     }
 
     @Test
+    void rowsThatYieldNoOutputOrAreAheadOfTheClockAreNoLag() {
+        Map<String, Batch> rows =
+                TestTables.generateRows(1, new TestTables.Shape(List.of(0L, 3600 * Timestamps.SECOND), "", "a"));
+        MemoryInput tables = new MemoryInput(rows);
+        tables.frontiersByTable.put("a", 10 * Timestamps.SECOND);
+        String condition = " a.ts > '1969-01-01'";
+        assertThat(runSelect(
+                        "SELECT a.* FROM a LEFT JOIN c FOR SYSTEM_TIME AS OF a.ts ON a.k = c.k AND c.band = 1 WHERE"
+                                + condition,
+                        tables))
+                .isNotEmpty();
+        assertThat(runSelect(
+                        "SELECT * FROM a WHERE NOT EXISTS (SELECT 1 FROM b WHERE " + NEAR + " AND b.k = a.k) AND"
+                                + condition,
+                        tables))
+                .isNotEmpty();
+        String union = "SELECT * FROM (SELECT ts, x FROM a UNION ALL SELECT ts, x FROM b) a WHERE" + condition;
+        assertThat(runSelect(union + " AND ts < '1970-01-01 00:30:00'", tables)).isNotEmpty();
+        assertThatThrownBy(() -> runSelect(union, tables)).hasMessageContaining("needs later rows of table b");
+        tables.currentTime = 11 * Timestamps.SECOND;
+        assertThat(runSelect(union, tables)).isNotEmpty();
+        assertThat(tables.openReaderCount).isZero();
+    }
+
+    @Test
     void frontierBeforeTheRetainedRowsIsRefused() {
         input.retainedFrom = Timestamps.SECOND;
         input.frontier = 0;

@@ -141,6 +141,11 @@ final class ClusterInput implements SelectInput, AutoCloseable {
     }
 
     @Override
+    public long getCurrentTime() {
+        return process.getEnvironment().clock().wallNanos();
+    }
+
+    @Override
     public Batch readReferenceTable(String name) {
         return referenceTables.computeIfAbsent(name, _ -> {
             if (snapshot.find(TableEntry.KIND, name) == null) {
@@ -396,9 +401,7 @@ final class ClusterInput implements SelectInput, AutoCloseable {
             }
         }
         // No node knows the time of a finished record's last row.
-        long rowsEnd = frontier != Timestamps.END
-                ? frontier
-                : process.getEnvironment().clock().wallNanos();
+        long rowsEnd = frontier != Timestamps.END ? frontier : getCurrentTime();
         return new Extent(retainedFrom, frontier, rowsEnd, cause);
     }
 

@@ -2,9 +2,11 @@ package org.australis.sql.oneshot;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -14,6 +16,8 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.ChunkedQuery;
@@ -41,12 +45,15 @@ final class ContinuousPart {
     /** For each of {@link #requests}, the first time that the conditions name, or {@code BEGINNING}. */
     private final List<Long> namedStarts = new ArrayList<>();
 
+    private final Set<String> outputTables = new HashSet<>();
+
     /** {@code checksNamedSpans} is whether {@link #run} calls {@link #requireNamedSpans}. */
     ContinuousPart(Execution execution, OperatorTree tree, boolean checksNamedSpans) {
         this.checksNamedSpans = checksNamedSpans;
         this.execution = execution;
         plan = StagePlanner.planStages(tree, tree.root().schema(), PlannerOptions.DEFAULT);
         outputTimes = tree.times().getTimes(tree.root());
+        collectOutputTables(tree.root(), tree.tables());
         Map<Integer, Span> namedSpans = InputSpans.deriveNamedSpans(tree.root(), tree.times());
         InputSpans.deriveSpans(tree.root(), tree.times()).forEach((port, span) -> {
             if (span.from() < span.to()) {
@@ -99,14 +106,47 @@ final class ContinuousPart {
                     requireRetained(other, "before", to, to - 1);
                 }
             }
-            long rowsEnd = getExtent(request).rowsEnd();
-            boolean hidesNamedRows = (from != Timestamps.BEGINNING || to != Timestamps.END)
-                    && Math.max(from, covered.to()) < Math.min(to, rowsEnd)
-                    && Timestamps.add(covered.to(), MAX_STREAM_SKEW) < rowsEnd;
-            if (hidesNamedRows || (covered.to() < covered.from() && covered.to() < rowsEnd)) {
+            if (outputTables.contains(request.table().name()) && hidesRows(request, from, covered)) {
                 throw createLagError(request, covered.to());
             }
         }
+    }
+
+    /** Returns whether {@code covered} lacks committed rows of {@code request} that the statement must not omit. */
+    private boolean hidesRows(SelectInput.Request request, long namedStart, Span covered) {
+        SelectInput.Extent extent = getExtent(request);
+        // A stream that has reached the clock does not lag behind rows that are dated in the future.
+        long rowsEnd = Math.min(extent.rowsEnd(), execution.getInput().getCurrentTime());
+        Span hidden = new Span(
+                Math.max(namedStart, covered.to()), Math.min(request.span().to(), rowsEnd));
+        boolean isNamed = namedStart != Timestamps.BEGINNING || request.span().to() != Timestamps.END;
+        boolean isLagging = Timestamps.add(covered.to(), MAX_STREAM_SKEW) < rowsEnd;
+        if (hidden.from() >= hidden.to() || !((isNamed && isLagging) || covered.to() < covered.from())) {
+            return false;
+        }
+        if (extent.frontier() < hidden.to() || hidden.from() < extent.retainedFrom()) {
+            return true;
+        }
+        // Another table lags. The end of these rows may be a guess, and they can be read.
+        try (SelectInput.Reader reader = execution.getInput().openReader(request.withSpan(hidden), 1)) {
+            SelectInput.Slice slice;
+            do {
+                slice = reader.readSlice();
+            } while (slice.rows().isEmpty() && slice.to() < hidden.to());
+            return !slice.rows().isEmpty();
+        }
+    }
+
+    /** Adds the tables whose rows can yield output rows. The right input of any join but an inner one only qualifies the left rows. */
+    private void collectOutputTables(PlanNode node, List<TableDefinition> tables) {
+        if (node instanceof PlanNode.Input input) {
+            outputTables.add(tables.get(input.port()).name());
+        }
+        boolean hasOnlyLeftRows = node instanceof PlanNode.TemporalJoin
+                || (node instanceof PlanNode.IntervalJoin join
+                        && (join.type() != JoinType.INNER || join.limit() != null));
+        (hasOnlyLeftRows ? node.inputs().subList(0, 1) : node.inputs())
+                .forEach(input -> collectOutputTables(input, tables));
     }
 
     /** Passes non-empty batches to {@code output}. They follow each other in result time, and the rows of one are in any order. */

@@ -25,7 +25,7 @@ public interface SelectInput {
      *
      * @param retainedFrom the time before which rows may have been trimmed
      * @param frontier the time before which all rows are final
-     * @param rowsEnd a time shortly after the last committed row. It is after {@code frontier} if one stream lags behind another.
+     * @param rowsEnd a time after the last committed row, and shortly after it unless {@code frontier} is {@code END}. It is after {@code frontier} if one stream lags behind another.
      * @param frontierCause what holds the frontier back, or empty
      */
     record Extent(long retainedFrom, long frontier, long rowsEnd, String frontierCause) {}
@@ -43,6 +43,9 @@ public interface SelectInput {
         @Override
         void close();
     }
+
+    /** Returns the time of the node's clock. */
+    long getCurrentTime();
 
     Batch readReferenceTable(String name);
 
