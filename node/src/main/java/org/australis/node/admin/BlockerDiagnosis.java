@@ -114,18 +114,18 @@ final class BlockerDiagnosis {
             return List.of();
         }
         Map<Cause, Set<String>> sitesByCause = new EnumMap<>(Cause.class);
+        SiteMatcher sites = new SiteMatcher(input);
         for (StreamStatus stream :
                 streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of())) {
-            String site = stream.site().isEmpty() ? stream.name() : stream.site();
             if ((stream.liveFrontier() < expectedFrontier
                             || (!stream.sourceConnected() && stream.liveFrontier() != Timestamps.END))
-                    && input.sites().contains(site)
+                    && sites.namesStream(stream)
                     && !clocks.explainsStream(stream)) {
                 sitesByCause
                         .computeIfAbsent(
                                 stream.sourceConnected() ? Cause.PIPELINE_SILENT : Cause.SOURCE_DOWN,
                                 _ -> new LinkedHashSet<>())
-                        .add(site);
+                        .add(SiteMatcher.getSite(stream));
             }
         }
         return sitesByCause.entrySet().stream()

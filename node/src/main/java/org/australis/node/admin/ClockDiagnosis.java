@@ -80,7 +80,7 @@ final class ClockDiagnosis {
                         MissingInput.Cause.ABSENT,
                         latest.table(),
                         latest.region(),
-                        group.stream().map(ClockDiagnosis::getSite).distinct().toList(),
+                        group.stream().map(SiteMatcher::getSite).distinct().toList(),
                         "",
                         since),
                 Blocker.Cause.CLOCK_AHEAD,
@@ -92,19 +92,16 @@ final class ClockDiagnosis {
     }
 
     private List<StreamStatus> listAbsentStreams(MissingInput input) {
+        SiteMatcher sites = new SiteMatcher(input);
         return streams.stream()
                 .filter(stream -> input.cause() == MissingInput.Cause.ABSENT
                         && stream.table().equals(input.table())
                         && stream.region().equals(input.region())
-                        && (input.sites().isEmpty() || input.sites().contains(getSite(stream))))
+                        && sites.coversStream(stream))
                 .toList();
     }
 
     private static boolean isRefused(StreamStatus stream) {
         return stream.refusedTime() != Timestamps.BEGINNING;
-    }
-
-    private static String getSite(StreamStatus stream) {
-        return stream.site().isEmpty() ? stream.name() : stream.site();
     }
 }

@@ -22,7 +22,7 @@ final class HoleDiagnosis {
         List<StreamStatus> blockingStreams =
                 streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of()).stream()
                         .filter(stream -> !stream.laterSpans().isEmpty() && stream.holeIdleNanos() >= MIN_IDLE_NANOS)
-                        .filter(stream -> matchesSite(input, stream))
+                        .filter(new SiteMatcher(input)::coversStream)
                         .toList();
         return blockingStreams.stream().findFirst().map(first -> {
             long streamCount = blockingStreams.stream()
@@ -43,9 +43,9 @@ final class HoleDiagnosis {
     /** {@code pausedStreams} are those that were paused in a restored copy, and so do not advance. */
     static Optional<Blocker> findPauseBlocker(MissingInput input, List<StreamStatus> pausedStreams) {
         return pausedStreams.stream()
-                .filter(stream -> stream.table().equals(input.table())
-                        && stream.region().equals(input.region())
-                        && matchesSite(input, stream))
+                .filter(stream ->
+                        stream.table().equals(input.table()) && stream.region().equals(input.region()))
+                .filter(new SiteMatcher(input)::coversStream)
                 .findFirst()
                 .map(stream -> new Blocker(
                         input,
@@ -53,10 +53,5 @@ final class HoleDiagnosis {
                         "stream '" + stream.name()
                                 + "' was paused before its ingest members were all restored or rebooted, so a"
                                 + " RESUME may be lost; RESUME it to send its later rows, or PAUSE it again"));
-    }
-
-    private static boolean matchesSite(MissingInput input, StreamStatus stream) {
-        return input.sites().isEmpty()
-                || input.sites().contains(stream.site().isEmpty() ? stream.name() : stream.site());
     }
 }

@@ -1,0 +1,58 @@
+package org.australis.node.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.Blocker;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.feed.MissingInput;
+import org.junit.jupiter.api.Test;
+
+class BlockerDiagnosisTest {
+    /** A search of the list of sites for each stream takes over 20 s of CPU time, and a lookup under 1 s. */
+    @Test
+    void diagnosisOfManyAbsentStreamsTakesLinearTime() {
+        AdminFixture cluster = new AdminFixture(1, 2);
+        cluster.executeSql(AdminFixture.CREATE_TABLE
+                + "CREATE STREAM '1' INTO events WITH (region = 'r01'); CREATE QUERY q AS SELECT * FROM events");
+        CatalogSnapshot snapshot = cluster.getNode("r01-n01").getCatalog().getSnapshot();
+        List<String> names =
+                IntStream.range(100_000, 165_536).mapToObj(String::valueOf).toList();
+        List<StreamStatus> streams = names.stream()
+                .map(name -> new StreamStatus(
+                        "events",
+                        name,
+                        "",
+                        "r01",
+                        "active",
+                        0,
+                        0,
+                        List.of(),
+                        List.of(),
+                        0,
+                        false,
+                        0,
+                        60 * Timestamps.SECOND,
+                        Timestamps.BEGINNING,
+                        0,
+                        Timestamps.BEGINNING))
+                .toList();
+        BlockerDiagnosis diagnosis = new BlockerDiagnosis(
+                snapshot, cluster.await(cluster.client.getStatus("q")).nodes(), streams, List.of(), Map.of());
+        MissingInput input = new MissingInput(MissingInput.Cause.ABSENT, "events", "r01", names, "", 0);
+
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        List<Blocker> blockers =
+                diagnosis.listBlockers(snapshot.get(QueryEntry.KIND, "q"), List.of(input), 60 * Timestamps.SECOND);
+
+        assertThat(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos)
+                .isLessThan(5 * Timestamps.SECOND);
+        assertThat(blockers).singleElement().matches(blocker -> blocker.cause() == Blocker.Cause.SOURCE_DOWN);
+    }
+}
