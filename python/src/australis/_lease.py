@@ -1,6 +1,7 @@
 """Keeps a query's retention from trimming what a subscriber has not processed."""
 
 import secrets
+import sys
 from collections.abc import Generator
 from contextlib import closing
 from threading import Event, Thread
@@ -55,7 +56,9 @@ class RecordLease:
         if isinstance(error, AustralisError) and error.code in ("not_found", "conflict"):
             self._is_resumable = False
         self._stop_request.set()
-        self._thread.join(_CLOSE_TIMEOUT_SECONDS)
+        # A daemon thread does not run while the interpreter exits, so the lease then expires.
+        if not sys.is_finalizing():
+            self._thread.join(_CLOSE_TIMEOUT_SECONDS)
 
     def _renew_until_stopped(self) -> None:
         delay = _FIRST_RENEWAL_DELAY_SECONDS
