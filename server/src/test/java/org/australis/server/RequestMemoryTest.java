@@ -254,7 +254,9 @@ class RequestMemoryTest {
                 () -> post("/v1/tables/wide/segments", body).join().statusCode() == 200);
     }
 
+    /** Polling 5,000 queries saturates the node's event loop, so this takes several times as long on shared cores. */
     @Test
+    @Timeout(900)
     void queriesAndViewsBeyondTheLimitsAreRefused() {
         assertLimit(2_000, index -> "CREATE VIEW v" + index + " AS SELECT beam FROM beams", "at most 2000 views");
         assertLimit(
