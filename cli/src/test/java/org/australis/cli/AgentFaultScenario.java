@@ -30,7 +30,7 @@ final class AgentFaultScenario implements AutoCloseable {
     private static final int MAX_LAG_MILLIS = 700;
     private static final String EXPECTED_ERRORS =
             "was truncated or rewritten|cannot listen|created again|no longer has the records|topic '\\w+' does not exist";
-    private static final String BAD_ROW_ERRORS = "column 'n'|the row is late|is sending to stream";
+    private static final String BAD_ROW_ERRORS = "column 'n'|the row is late|is sending to stream|Connection reset";
 
     private enum Boundary {
         DISORDER,
@@ -84,14 +84,21 @@ final class AgentFaultScenario implements AutoCloseable {
         rejectsFile = SingleNodeFixture.directory.resolve(table + ".rejects");
     }
 
-    void runAndCheck() throws Exception {
+    /** With {@code startsInOutage}, the first agent gets a backlog before it reaches the cluster. */
+    void runAndCheck(boolean startsInOutage) throws Exception {
         executeSql("""
                 CREATE TABLE %1$s (ts TIMESTAMP(6), id INT NOT NULL, n INT, tag VARCHAR) WITH (stream_column = 'id');
                 CREATE STREAM '1' INTO %1$s; CREATE STREAM '2' INTO %1$s;
                 CREATE QUERY %1$s_rows WITH (replicas = 1) AS SELECT tag FROM %1$s""".formatted(table));
+        if (startsInOutage) {
+            runStep(Step.STOP_NODE);
+        }
         // The first input of a stream has no predecessor, so a sender must not lose rows before it.
         startAgent();
-        agents.getFirst().waitForOutput(input.isReplayable() ? "" : "listening on|rows read");
+        agents.getFirst().waitForOutput(input.isReplayable() ? "" : "listening on|rows read|retrying");
+        if (startsInOutage) {
+            writeRows(40, true);
+        }
         runStep(Step.HEAL);
         for (int index = 0; index < STEP_COUNT; index++) {
             writeRows(1 + faultRandom.nextInt(12), true);
@@ -131,6 +138,9 @@ final class AgentFaultScenario implements AutoCloseable {
                 .as("rows without a fault")
                 .allMatch(tag -> recordTags.contains(tag)
                         || (boundary == Boundary.CLOCK && (loggedTags.contains(tag) || audit.wasWrittenLate(tag))));
+        if (boundary != Boundary.CLOCK) {
+            assertThat(RowAudit.readText(rejectsFile)).doesNotContain("the row is late");
+        }
         audit.assertExactlyOnce(recordTags, storedTags, RowAudit.readTags(rejectsFile), statuses);
     }
 
@@ -182,7 +192,7 @@ final class AgentFaultScenario implements AutoCloseable {
         }
     }
 
-    /** Ends all faults, and writes further rows until each stream is committed beyond the earlier ones. */
+    /** Ends all faults, and writes further rows until each stream is committed beyond the earlier ones. Without a hole, their output must be stable. */
     private void healAndWaitForRecord() throws Exception {
         if (input.isReplayable()) {
             audit.requireTags(readableTags);
@@ -204,6 +214,11 @@ final class AgentFaultScenario implements AutoCloseable {
             superviseAgents();
             writeRows(2, true);
             Thread.sleep(100);
+        }
+        if (SingleNodeFixture.listStatuses(table).stream()
+                .allMatch(status -> status.committedFrontier() >= Timestamps.fromInstant(until))) {
+            runCommand("subscribe", table + "_rows", "--stable-only", "--until", until)
+                    .assertSuccess();
         }
     }
 
@@ -287,8 +302,7 @@ final class AgentFaultScenario implements AutoCloseable {
                     case CLOCK -> List.of("--max-lag=" + MAX_LAG_MILLIS + "ms", "--max-disorder=1s");
                 });
         arguments.add("--on-gap=" + (abandonsGaps ? "abandon" : "hold"));
-        if (boundary == Boundary.CLOCK) {
-            // A late first row of a new file or topic would count as a repetition, and stop the agent.
+        if (boundary == Boundary.CLOCK && input.comparesEarlyRows()) {
             arguments.add("--on-overlap=continue");
         }
         if (namesStreams) {

@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,12 +39,29 @@ class AgentFaultTest extends SingleNodeFixture {
         AgentInput input = switch (Math.floorMod(seed, 4)) {
             case 0 -> new AgentInput.FollowedFile(directory.resolve(table + ".jsonl"));
             case 1 -> new AgentInput.NamedPipe(directory.resolve(table + ".pipe"));
-            case 2 -> new AgentInput.SocketSender(directory.resolve(table + ".socket"));
+            case 2 -> new AgentInput.SocketSender(directory.resolve(table + ".socket"), 1);
             default -> new AgentInput.Topic(broker, table);
         };
+        runScenario(table, input, seed, false);
+    }
+
+    static LongStream listSenderSeeds() {
+        return listSeeds().limit(Long.getLong("agent.seedCount", 2));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSenderSeeds")
+    @Timeout(180)
+    void sendersLoseNoRowToABacklogOrAReset(long seed) throws Exception {
+        String table = "senders" + seed;
+        Path path = directory.resolve(table);
+        runScenario(table, seed % 2 == 0 ? new TlsSender(path) : new AgentInput.SocketSender(path, 2), seed, true);
+    }
+
+    private static void runScenario(String table, AgentInput input, long seed, boolean startsInOutage) {
         AgentFaultScenario scenario = new AgentFaultScenario(table, input, seed);
         try (scenario) {
-            scenario.runAndCheck();
+            scenario.runAndCheck(startsInOutage);
         } catch (Exception | AssertionError failure) {
             throw new AssertionError("seed " + seed + ": " + failure + "\n" + scenario.getTrace(), failure);
         }

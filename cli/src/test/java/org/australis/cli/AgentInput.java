@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -34,6 +35,16 @@ interface AgentInput extends Closeable {
     /** Destroys lines that an agent may not have read. Returns false if this input has no such fault. */
     default boolean removeLines() throws Exception {
         return false;
+    }
+
+    /** Returns whether a late first row of a new input counts as a repetition that stops the agent, unless the user says otherwise. */
+    default boolean comparesEarlyRows() {
+        return false;
+    }
+
+    /** Returns whether {@code line} goes to one of {@code count} connections or partitions. */
+    private static boolean isSentTo(String line, int index, int count) {
+        return line.startsWith(MARKER) || Math.floorMod(line.hashCode(), count) == index;
     }
 
     /** A file, which is rotated, removed and truncated. */
@@ -134,18 +145,20 @@ interface AgentInput extends Closeable {
         }
     }
 
-    /** The sender of a Unix socket. It drops its lines while no agent listens. */
+    /** The senders of a Unix socket, which share the rows and each send every marker. They drop their lines while no agent listens. */
     final class SocketSender implements AgentInput {
         private final Path path;
-        private SocketChannel channel;
+        private final int senderCount;
+        private final List<SocketChannel> channels = new ArrayList<>();
 
-        SocketSender(Path path) {
+        SocketSender(Path path, int senderCount) {
             this.path = path;
+            this.senderCount = senderCount;
         }
 
         @Override
         public List<String> listArguments() {
-            return List.of("--listen=unix:" + path);
+            return List.of("--listen=unix:" + path, "--senders=" + senderCount);
         }
 
         @Override
@@ -156,8 +169,17 @@ interface AgentInput extends Closeable {
         @Override
         public void writeLines(List<String> lines) throws IOException {
             try {
-                channel = channel != null ? channel : SocketChannel.open(UnixDomainSocketAddress.of(path));
-                channel.write(StandardCharsets.UTF_8.encode(String.join("\n", lines) + "\n"));
+                while (channels.size() < senderCount) {
+                    channels.add(SocketChannel.open(UnixDomainSocketAddress.of(path)));
+                }
+                // Several senders write each line by itself, so that the rows arrive in their order.
+                for (String text : senderCount == 1 ? List.of(String.join("\n", lines)) : lines) {
+                    for (int index = 0; index < senderCount; index++) {
+                        if (isSentTo(text, index, senderCount)) {
+                            channels.get(index).write(StandardCharsets.UTF_8.encode(text + "\n"));
+                        }
+                    }
+                }
             } catch (IOException _) {
                 close();
             }
@@ -171,8 +193,8 @@ interface AgentInput extends Closeable {
 
         @Override
         public void close() throws IOException {
-            try (SocketChannel _ = channel) {
-                channel = null;
+            while (!channels.isEmpty()) {
+                channels.removeLast().close();
             }
         }
     }
@@ -206,7 +228,7 @@ interface AgentInput extends Closeable {
         public void writeLines(List<String> lines) throws Exception {
             for (String line : lines) {
                 for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-                    if (line.startsWith(MARKER) || Math.floorMod(line.hashCode(), PARTITION_COUNT) == partition) {
+                    if (isSentTo(line, partition, PARTITION_COUNT)) {
                         producer.send(new ProducerRecord<>(name, partition, null, line))
                                 .get();
                     }
@@ -218,6 +240,11 @@ interface AgentInput extends Closeable {
         public boolean interruptProducer() throws Exception {
             broker.crashAndRestart();
             return false;
+        }
+
+        @Override
+        public boolean comparesEarlyRows() {
+            return true;
         }
 
         @Override

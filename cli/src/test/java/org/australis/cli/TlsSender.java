@@ -1,0 +1,88 @@
+package org.australis.cli;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.australis.runtime.security.ClusterCredentials;
+import org.australis.testkit.LoopbackPorts;
+
+/**
+ * A sender that connects once per batch, only writes, and closes. It waits for a stopped agent on a thread of its own, and drops
+ * its lines while none listens.
+ */
+final class TlsSender implements AgentInput {
+    private final ClusterCredentials credentials;
+    private final SSLSocketFactory sockets;
+    private final int port = LoopbackPorts.findFreePorts(1).getFirst();
+    private final ExecutorService executor = Executors.newSingleThreadExecutor();
+    private boolean resetsConnection;
+
+    /** Creates the certificates in {@code directory}. */
+    TlsSender(Path directory) throws IOException {
+        credentials = new ClusterCredentials(directory);
+        CommandResult.runCommand("init", "--tls", "--nodes-per-region=2", "--cluster", directory)
+                .assertSuccess();
+        JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(credentials.getAuthorityCertificateFile().toFile())
+                .keyManager(
+                        credentials.getNodeCertificateFile("r01-n02").toFile(),
+                        credentials.getNodeKeyFile("r01-n02").toFile())
+                .build();
+        sockets = context.context().getSocketFactory();
+    }
+
+    @Override
+    public List<String> listArguments() {
+        return List.of(
+                "--listen=tls://" + port,
+                "--listen-ca=" + credentials.getAuthorityCertificateFile(),
+                "--listen-cert=" + credentials.getNodeCertificateFile("r01-n01"),
+                "--listen-key=" + credentials.getNodeKeyFile("r01-n01"));
+    }
+
+    @Override
+    public boolean isReplayable() {
+        return false;
+    }
+
+    @Override
+    public void writeLines(List<String> lines) {
+        boolean resets = resetsConnection;
+        resetsConnection = false;
+        executor.execute(() -> sendLines(resets ? lines.subList(0, 1) : lines, resets));
+    }
+
+    /** The next connection is reset after its first line, which loses the others. */
+    @Override
+    public boolean interruptProducer() {
+        resetsConnection = true;
+        return true;
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void sendLines(List<String> lines, boolean resets) {
+        try (Socket transport = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            transport.setTcpNoDelay(true);
+            transport.setSoLinger(resets, 0);
+            SSLSocket socket = (SSLSocket) sockets.createSocket(transport, "localhost", port, false);
+            socket.getOutputStream().write((String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
+        } catch (IOException _) {
+            // No agent has listened, or it was killed. The next one leaves a gap.
+        }
+    }
+}
