@@ -59,3 +59,11 @@ consecutive events. With a watch for all events, both gave `IN_CREATE, IN_OPEN, 
 
 **To stopping.** The two histories exist before every read of new bytes, at any offset. An agent that leaves a gap wherever history 2 is possible leaves one at every append, and commits nothing.
 For N = 0 alone, history 1 is every ordinary rotation, so stopping is the first option above. Without inotify each rotation is a gap anyway, but a first file that is empty at the start is not protected.
+
+## What the counterexample does not cover
+
+| Case | Outcome |
+|---|---|
+| No agent runs, and the stored position follows only bad rows or markers without a time, which a writer repeats after a truncation | Now a gap, unless the command has `--append-only`. `FollowedPreambleTest.aStoredPositionNeedsAnEarlierRowOrTime`. |
+| The same after a marker with a time | A writer that repeats an old marker repeats its input, as one that repeats a row does. The next row of this table applies. |
+| A rewrite or a truncation through another descriptor that keeps every byte that was read | Its events, write, open and write, are those of two `echo >> file`. A gap there would end every such writer's stable output. Without an agent, there are no events at all. |

@@ -281,7 +281,9 @@ final class AgentFaultScenario implements AutoCloseable {
                         .filter(line -> line.startsWith("error"))
                         .findFirst()
                         .orElse("");
-                assertThat(error).as("the error of an agent").containsPattern(EXPECTED_ERRORS + "|" + BAD_ROW_ERRORS);
+                assertThat(error)
+                        .as("the error of an agent with exit code %s", agent.waitForExit())
+                        .containsPattern(EXPECTED_ERRORS + "|" + BAD_ROW_ERRORS);
                 skipsBadRows |= input.isReplayable()
                         && Pattern.compile(BAD_ROW_ERRORS).matcher(error).find();
             }

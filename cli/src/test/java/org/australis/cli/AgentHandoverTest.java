@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.SpooledRowsTest.closeAndReadRecord;
 import static org.australis.cli.SpooledRowsTest.startFollowing;
 
+import java.io.IOException;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an agent takes over from its predecessor: the spool, the pipe and the rejections. */
 @Timeout(60)
@@ -153,12 +155,7 @@ class AgentHandoverTest extends SingleNodeFixture {
     @Test
     void equalRowsOfOneAnonymousPipeCountTwice() throws Exception {
         createTable("twins", 1);
-        List<String> command = new ArrayList<>(List.of("sh", "-c", "\"$@\"; echo restarting; exec \"$@\"", "sh"));
-        command.addAll(CommandProcess.createCommand(
-                List.of(), Main.class, "ingest", "twins", "--close", "--cluster", directory));
-        Process agents = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+        Process agents = startTwoAgentsOnOnePipe("twins", ":");
         try (Writer producer = agents.outputWriter(StandardCharsets.UTF_8)) {
             producer.append(formatRows("1,1,10", "2,1,x")).flush();
             assertThat(agents.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("restarting");
@@ -167,6 +164,32 @@ class AgentHandoverTest extends SingleNodeFixture {
 
         assertThat(agents.waitFor()).isZero();
         assertThat(readRecord("twins")).isEqualTo("1,11,10 1,11,10");
+    }
+
+    /** A pipe has no count of the bytes that have passed it. */
+    @Test
+    @ExpectedToFail(value = "U12", withExceptions = AssertionError.class)
+    void linesThatAnotherProgramTakesFromThePipeLeaveAGap() throws Exception {
+        createTable("taken", 1);
+        Process agents = startTwoAgentsOnOnePipe("taken", "read line");
+        try (Writer producer = agents.outputWriter(StandardCharsets.UTF_8)) {
+            producer.append(formatRows("1,1,10", "2,1,x")).flush();
+            agents.inputReader(StandardCharsets.UTF_8).readLine();
+            producer.append(formatTime(4) + ",1,40\n" + formatTime(9) + ",1,90\n");
+        }
+        agents.waitFor();
+        assertThat(listStatuses("taken").getFirst().listHoles()).isNotEmpty();
+    }
+
+    /** A shell runs {@code script} between them, after it has printed a line. */
+    private static Process startTwoAgentsOnOnePipe(String table, String script) throws IOException {
+        List<String> command =
+                new ArrayList<>(List.of("sh", "-c", "\"$@\"; echo restarting; " + script + "; exec \"$@\"", "sh"));
+        command.addAll(CommandProcess.createCommand(
+                List.of(), Main.class, "ingest", table, "--close", "--cluster", directory));
+        return new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
     }
 
     @ParameterizedTest

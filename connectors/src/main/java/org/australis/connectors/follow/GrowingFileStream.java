@@ -61,6 +61,11 @@ public final class GrowingFileStream extends InputStream {
         }
     }
 
+    /** Returns false if a writer may have repeated all bytes before the start after a truncation. Call it before the first read. */
+    public boolean hasIdentifyingPrefix() {
+        return probe.hasTimeBefore(file.channel, offset, lastPosition.formatText());
+    }
+
     public TextPosition computeEndPosition() throws IOException {
         return new TextPosition(offset, lastPosition.lineCount(), "", file.computeFingerprint(offset));
     }

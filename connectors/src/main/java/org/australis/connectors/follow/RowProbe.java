@@ -8,11 +8,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
 import org.australis.connectors.input.ReadActivity;
+import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.TextPosition;
 import org.australis.core.AustralisException;
 
@@ -20,24 +24,43 @@ import org.australis.core.AustralisException;
 record RowProbe(Input input, InputContext context) {
     /** Returns whether a whole, valid row precedes {@code endOffset}. {@code formatText} is as in {@link TextPosition}. */
     boolean hasRowBefore(FileChannel channel, long endOffset, String formatText) {
-        AtomicLong rowCount = new AtomicLong();
-        countRows(new PrefixStream(channel, endOffset, () -> rowCount.get() > 0), formatText, rowCount);
-        return rowCount.get() > 0;
+        return hasChunkBefore(
+                channel, endOffset, formatText, chunk -> !chunk.getRows().isEmpty());
+    }
+
+    /** Like {@link #hasRowBefore}, but a marker with a time counts too. */
+    boolean hasTimeBefore(FileChannel channel, long endOffset, String formatText) {
+        return hasChunkBefore(
+                channel,
+                endOffset,
+                formatText,
+                chunk -> !chunk.getRows().isEmpty() || (chunk.getMarker().isPresent() && !chunk.isUntimedMarker()));
     }
 
     /** Returns the number of valid rows in {@code lines}. */
     long countRows(List<String> lines, String formatText) {
         AtomicLong rowCount = new AtomicLong();
         byte[] text = (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8);
-        countRows(new ByteArrayInputStream(text), formatText, rowCount);
+        parseText(
+                new ByteArrayInputStream(text),
+                formatText,
+                chunk -> rowCount.addAndGet(chunk.getRows().rowCount()));
         return rowCount.get();
     }
 
-    private void countRows(InputStream stream, String formatText, AtomicLong rowCount) {
-        InputContext probeContext = new InputContext(
-                context.rules(),
-                new ReadActivity(),
-                task -> rowCount.addAndGet(task.get().getRows().rowCount()));
+    private boolean hasChunkBefore(
+            FileChannel channel, long endOffset, String formatText, Predicate<RowChunk> condition) {
+        AtomicBoolean isFound = new AtomicBoolean();
+        parseText(
+                new PrefixStream(channel, endOffset, isFound::get),
+                formatText,
+                chunk -> isFound.set(isFound.get() || condition.test(chunk)));
+        return isFound.get();
+    }
+
+    private void parseText(InputStream stream, String formatText, Consumer<RowChunk> chunks) {
+        InputContext probeContext =
+                new InputContext(context.rules(), new ReadActivity(), task -> chunks.accept(task.get()));
         try {
             probeContext.readText(
                     input.withNotices(_ -> {}), stream, new TextPosition(0, 0, formatText, ""), position -> position);

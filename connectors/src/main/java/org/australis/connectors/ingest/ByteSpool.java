@@ -151,7 +151,7 @@ final class ByteSpool implements ByteSink {
         synchronized (this) {
             connection = Objects.requireNonNull(connections.get(number));
             isWriterBlocked = false;
-            waitUntil(() -> canAppendBytes(number));
+            waitUntil(() -> number != RowChunk.NO_CONNECTION || canAppendBytes(number));
             requireNotStopped();
             activeWriteCount++;
             fileOffset = Objects.requireNonNullElse(

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The files that have one path, in sequence. The input ends before a file that may not continue it, and fails at a later truncation. */
 final class FollowedFile implements LiveInput, Closeable {
     private final Path path;
+    private final boolean isAppendOnly;
     private final RotationWatcher watcher;
 
     /** The predecessor of the current file. The position of its channel is the end of what has been read. */
@@ -44,6 +45,7 @@ final class FollowedFile implements LiveInput, Closeable {
     /** Waits until {@code path} exists. {@code isAppendOnly} is the user's word that nothing truncates its files. */
     FollowedFile(Path path, boolean isAppendOnly, Consumer<String> messages) throws IOException, InterruptedException {
         this.path = path;
+        this.isAppendOnly = isAppendOnly;
         watcher = new RotationWatcher(path, isAppendOnly, messages);
     }
 
@@ -142,6 +144,12 @@ final class FollowedFile implements LiveInput, Closeable {
             OpenFile file = watcher.getCurrentFile();
             GrowingFileStream stream =
                     new GrowingFileStream(path, file, start, input, context, watcher::hasLaterContent);
+            if (start.offset() == 0) {
+                inheritedFormatText = start.formatText();
+            } else if (!isAppendOnly && !stream.hasIdentifyingPrefix()) {
+                inheritedFormatText = stream.createSuccessorStart().formatText();
+                return;
+            }
             currentStream = stream;
             try {
                 context.readText(input, stream, start, end -> completePosition(stream.addFingerprint(end)));
@@ -152,7 +160,6 @@ final class FollowedFile implements LiveInput, Closeable {
             }
             unidentifiedStart = null;
             start = stream.createSuccessorStart();
-            inheritedFormatText = start.formatText();
             watcher.removeCurrentFile();
             if (stream.isRepeatedBy(watcher.getCurrentFile())) {
                 watcher.getCurrentFile().setFollowsBreak(true);

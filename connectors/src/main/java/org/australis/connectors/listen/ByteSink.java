@@ -11,10 +11,10 @@ public interface ByteSink {
     /** Begins a connection, and returns its number. Bytes outside connections have {@code RowChunk.NO_CONNECTION}. */
     long openConnection() throws IOException;
 
-    /** Returns whether {@link #appendBytes} does not have to wait for the reader. */
+    /** Returns whether the listener may read more of a connection. */
     boolean canAppendBytes(long connection);
 
-    /** Stores {@code bytes[0..length)}. It blocks while the sink is full, and fails once the sink is closed. */
+    /** Stores {@code bytes[0..length)}. Only outside connections does it wait while the sink is full. It fails once the sink is closed. */
     void appendBytes(long connection, byte[] bytes, int length) throws IOException;
 
     void endConnection(long connection);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,6 +25,22 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ByteSpoolTest {
     @TempDir
     Path directory;
+
+    /** One thread receives all connections, so it would otherwise block the one that is being read. */
+    @Test
+    void theLossOfAWaitingConnectionIsStoredInAFullSpool() throws IOException {
+        try (RandomAccessFile backlog =
+                new RandomAccessFile(directory.resolve("0-0.raw").toFile(), "rw")) {
+            backlog.setLength(256 << 20);
+        }
+        ByteSpool spool = new ByteSpool(directory, _ -> {});
+        long connection = spool.openConnection();
+        spool.appendBytes(connection, new byte[] {'1'}, 1);
+        assertThat(spool.canAppendBytes(connection)).isFalse();
+        spool.reportLoss(connection, "reset");
+        spool.endConnection(connection);
+        assertThat(spool.openStream(connection, 0).readAllBytes()).asString().endsWith("reset\n");
+    }
 
     /** The second writer keeps the pipe open throughout, so the reader sees no end of the first. */
     @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer repeats the lines before its first row after a truncation, so only a row identifies a followed file. */
 @Timeout(30)
@@ -115,6 +116,31 @@ class FollowedPreambleTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"#end", "2027-01-01,x", "#end 2027-01-01"})
+    void aStoredPositionNeedsAnEarlierRowOrTime(String line) throws Exception {
+        String preamble = "ts,n\n" + line + "\n";
+        Files.writeString(path, preamble);
+        ReadState state;
+        try (FollowedFile file = new FollowedFile(path, false, _ -> {});
+                InputReader reader = openReader(file, file.createInitialState())) {
+            state = ReadState.createAt(reader.pollChunk(Long.MAX_VALUE).getEndPosition());
+        }
+        appendRow(1);
+        try (FollowedFile file = new FollowedFile(path, false, _ -> {})) {
+            assertThat(file.tryResume(state)).isTrue();
+            assertThat(readFirstValue(file, state)).isEqualTo(line.equals("#end 2027-01-01") ? 1 : null);
+        }
+    }
+
+    private static InputReader openReader(FollowedFile file, ReadState state) {
+        return new InputReader(
+                TABLE,
+                InputLayout.fromOptions(TABLE, Map.of("marker", "#end")),
+                List.of(file.openInput(state)),
+                _ -> StreamAssigner.createEmpty(TABLE));
+    }
+
     private ReadState createStateAfter(String text) throws IOException, InterruptedException {
         Files.setLastModifiedTime(Files.writeString(path, text), FileTime.fromMillis(1000));
         try (FollowedFile file = new FollowedFile(path, false, _ -> {})) {
@@ -124,11 +150,7 @@ class FollowedPreambleTest {
 
     /** Returns null if the input ends at a break before its first row. */
     private static @Nullable Integer readFirstValue(FollowedFile file, ReadState state) throws InterruptedException {
-        try (InputReader reader = new InputReader(
-                TABLE,
-                InputLayout.fromOptions(TABLE, Map.of("marker", "#end")),
-                List.of(file.openInput(state)),
-                _ -> StreamAssigner.createEmpty(TABLE))) {
+        try (InputReader reader = openReader(file, state)) {
             for (RowChunk chunk; (chunk = reader.pollChunk(Long.MAX_VALUE)) != null; ) {
                 if (chunk.getRows().rowCount() > 0) {
                     return chunk.getRows().getInts(1)[0];
