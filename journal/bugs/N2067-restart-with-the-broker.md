@@ -11,3 +11,5 @@ Found by the connectors tester, a model, on real processes. Up to half of the ro
 **Costs.** A restart beside a quiet partition delays the boundary by its downtime, at most 2 minutes.
 
 **Tests.** `KafkaLossTest.anAgentThatRestartsWithItsBrokerWaitsForTheProducers`.
+
+**Failed attempt.** The age first counted from the acknowledged time, which is committed only once per second. An agent that was killed just after its first output then waited the whole 2 minutes. Each boundary of the clock is committed before it applies, so the latest of those counts.

@@ -323,9 +323,9 @@ final class KafkaFeed implements RowFeed {
             PartitionCheckpoint start = reader.cursor.getStart();
             boolean hasSameLeader =
                     start.fetchEnd() != null && start.fetchEnd().leaderEpoch() == epochs.getOrDefault(partition, -1);
-            if (start.acknowledgedTime() != Timestamps.BEGINNING && !hasSameLeader) {
-                outages.recordOutage(
-                        clockBoundary - Math.clamp(start.acknowledgedTime(), 0, clockBoundary), System.nanoTime());
+            long lastBoundary = start.findLatestBoundary();
+            if (lastBoundary != Timestamps.BEGINNING && !hasSameLeader) {
+                outages.recordOutage(clockBoundary - Math.clamp(lastBoundary, 0, clockBoundary), System.nanoTime());
             }
         });
     }

@@ -53,6 +53,11 @@ record PartitionCheckpoint(
         return createAt(offset, offset);
     }
 
+    /** Returns the latest boundary that the earlier run is known to have set, or BEGINNING. */
+    long findLatestBoundary() {
+        return clockBoundaries.stream().mapToLong(ClockBoundary::time).reduce(acknowledgedTime, Math::max);
+    }
+
     /** Returns the checkpoint after a gap, for a log whose fetched records from {@code offset} on are gone. */
     PartitionCheckpoint restartAt(long offset) {
         return createAt(offset, Math.max(originOffset, readOffset) + 1);
