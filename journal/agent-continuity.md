@@ -82,8 +82,21 @@ Of 148 seeds from 1000 to 1199, run before the testers' findings were fixed, 142
 
 With those changes of the test, all 75 seeds from 7000 accounted for every row. So did all 200 from 8000, after the fix of [N861](bugs/N861-resume-skips-an-overlap.md). None was repeated.
 
+Seeds 1003, 1128 and 1147 passed when they were run again, as did 1080, 1084 and 1112. Seed 1147 took 89 s of its 180 on shared cores, so its timeout needs only a slower machine.
+The other two were not reproduced. Linux sends SIGHUP to a process group that becomes orphaned with a stopped member, which fits the exit of that shell, but the exit codes were not recorded. The test now prints them.
+Only a topic still gets `--on-overlap continue`, since a followed file continues after a contradiction ([N2113](bugs/N2113-file-lacks-committed-rows.md)).
+
+## Where a boundary is decided
+
+| Question | Function | Evidence |
+|---|---|---|
+| How far has the input been read? | `DisorderFilter.getBoundary` | Markers; the rows of the slowest connection (`RowProgress`); the clock, after a poll (`ReaderFeed.confirmProposal`) or Kafka's high watermarks |
+| From when is it complete? | `Continuity.findCoveredFrom` | The proofs of the manual. `PrecedingRows` ends the gap of a start, a takeover and a loss alike. |
+
+They stay two functions, since the first is per partition or input and the second per stream.
+
 ## What remains unknowable
 
 - Bytes that their writer truncates away, with the same descriptor, before the agent looks leave no trace ([N427](bugs/N427-unseen-rotation.md)).
 - Another program may read from an anonymous pipe between two agents.
-- A sender may drop rows between two connections to a running agent. A reset and lost datagrams are bad rows, but leave no gap.
+- A sender may drop rows between two connections to a running agent.

@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,10 @@ public record ContinuityOptions(
         REPEAT,
         /** It is another row. */
         CONTINUE
+    }
+
+    boolean declaresStart() {
+        return isCompleteFromBoundary || completeFrom != Timestamps.END;
     }
 
     /** Returns these options of an earlier command, completed by those of the {@code current} one. */

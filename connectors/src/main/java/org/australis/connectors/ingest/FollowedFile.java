@@ -72,6 +72,13 @@ final class FollowedFile implements LiveInput, Closeable {
         return !watcher.missedFileWhileWaiting && watcher.getCurrentFile().tryResumeAt(start);
     }
 
+    /** Takes the current content as the start of the input, as a command that is launched now would. */
+    void forgetEarlierWrites() throws IOException {
+        OpenFile file = watcher.getCurrentFile();
+        boolean _ = file.verifyStart();
+        file.setFollowsBreak(false);
+    }
+
     /** Returns the state at the start of the current file. */
     ReadState createInitialState() throws IOException {
         String fingerprint = watcher.getCurrentFile().computeFingerprint(0);

@@ -100,6 +100,12 @@ public final class Ingest implements Closeable {
             file.setStateFiles(getContext().stateFiles());
             ReadState initialState = file.createInitialState();
             InputCursor cursor = options.usesSpool() ? readCursor(key) : null;
+            // The watcher is slow while the process starts, and would take two appends for a truncation.
+            if (cursor == null
+                    && !options.continuity().declaresStart()
+                    && !getContext().target().hasRetried()) {
+                file.forgetEarlierWrites();
+            }
             if (cursor == null || !file.tryResume(cursor.state())) {
                 cursor = beginFile(file, key, cursor, cursor != null);
             }

@@ -43,6 +43,8 @@ final class IngestTarget {
     private volatile long nodeClockOffset = Timestamps.fromInstant(Instant.now()) - System.nanoTime();
     private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
     private final Map<String, StreamStatus> statuses = new ConcurrentHashMap<>();
+    private volatile boolean hasRetried;
+
     /** The regions of the streams in the last answer. */
     private final Set<String> answeringRegions = new HashSet<>();
 
@@ -58,6 +60,11 @@ final class IngestTarget {
 
     TableDefinition getTable() {
         return description.definition();
+    }
+
+    /** Returns whether a call has had to wait for the cluster. */
+    boolean hasRetried() {
+        return hasRetried;
     }
 
     long getCreationTime() {
@@ -269,6 +276,7 @@ final class IngestTarget {
                 if (exception.code() != AustralisException.Code.UNAVAILABLE) {
                     throw exception;
                 }
+                hasRetried = true;
                 if (!Objects.equals(reportedCause, exception.getMessage())) {
                     reportedCause = exception.getMessage();
                     messages.accept(reportedCause + "; retrying");

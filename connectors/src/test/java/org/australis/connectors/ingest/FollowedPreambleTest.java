@@ -18,6 +18,7 @@ import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +114,18 @@ class FollowedPreambleTest {
                     .isNull();
             assertThat(file.tryRestartAt(rowState)).isTrue();
             assertThat(readFirstValue(file, rowState)).isOne();
+        }
+    }
+
+    @Test
+    void writesDuringTheStartOfAFirstRunAreNoBreak() throws Exception {
+        Files.writeString(path, "ts,n\n");
+        try (FollowedFile file = new FollowedFile(path, false, _ -> {})) {
+            assertThat(file.mayHaveUnreadBytes()).isFalse();
+            Files.writeString(path, "n,ts\n1,2027-01-01\n");
+            assertThat(file.mayHaveUnreadBytes()).isTrue();
+            file.forgetEarlierWrites();
+            assertThat(readFirstValue(file, file.createInitialState())).isOne();
         }
     }
 
