@@ -63,9 +63,11 @@ class KafkaLossTest extends SingleNodeFixture {
         runCommand(createCommand("rebooted", "--exit-at-end")).assertSuccess();
         broker.crashAndRestart();
         try (CommandProcess agent = startCommand(createCommand("rebooted", "--max-lag=100ms"))) {
-            agent.waitForOutput("rows read 0");
-            sendValues("rebooted", formatJson(2, 1));
-            agent.waitForOutput("rows read 1");
+            // Each report of progress takes 2 s.
+            for (int rowCount = 1; rowCount <= 6; rowCount++) {
+                sendValues("rebooted", formatJson(2, 1));
+                agent.waitForOutput("rows read " + rowCount);
+            }
             assertThat(listStatuses("rebooted").getFirst().liveFrontier())
                     .isLessThan(GapTest.createSpan(2, 3).to());
         }
