@@ -19,8 +19,8 @@ In both cases a node cannot tell the two histories apart. So it must refuse, or 
 | **Accept it everywhere, and require it where the name is ambiguous** | Chosen. |
 
 `ReleasedNameEntry` remembers each purged or dropped name. A statement on the first object of a name cannot be meant for another, so it needs no version. Statements that
-delete data are stricter: `IF EXISTS` may have been sent before the first creation, and a purge before a replacement. A delayed replacement or plain drop without a version can still
-follow a later replacement of the same query. It deletes nothing.
+delete data are stricter: `IF EXISTS` may have been sent before the first creation, and a purge before a replacement. A replacement or plain drop of a query that has been replaced
+needs the version too ([U16](bugs/U16-delayed-replacement.md)).
 
 The catalog keeps 5,000 such names. After that all count as reused, which bounds its size without forgetting one.
 

@@ -7,9 +7,8 @@ Found by the history tester, a model. `export` exited with 0 and had 420 of the 
 **Cause.** One reachable member per partition counted as access to all committed input. A remote member learns of a commit one round trip after it has synced the entry.
 The reachable replica could also still be catching up.
 
-**Fix.** While a replica is silent, the end of the record is known only if another has reached a [confirmed](N2020-export-after-restart.md) frontier or the recorded end of a failed or dropped query,
-or is `stable` while every stream that it reads is confirmed.
+**Fix.** While a replica is silent, the end of the record is known only if another has reached a [confirmed](N2020-export-after-restart.md) frontier or the recorded end of a failed or dropped query.
 
-**Not chosen.** Requiring the confirmed frontier also under live input would fail every export while one node is down. A `stable` replica trails its input by less than the query's delay.
+**Failed attempt.** It first also accepted a `stable` replica under live input. That was [N2381](N2381-export-trusts-stable-survivor.md).
 
 **Test.** `LaggingRecordTest.frontierOnTheMajoritySideIsALowerBoundWhileTheSourcesRegionMayHaveDeliveredMore`.

@@ -1,14 +1,15 @@
-# U16: A delayed HTTP replacement without `catalog_version` overrides a later one
+# U16: A delayed HTTP replacement without `catalog_version` overrode a later one
 
-Status: open
+Status: fixed
 
-Known from the [journal](../name-reuse.md), and reproduced on a node. A plain `DROP QUERY` and a `CLOSE` can be delayed in the same way. The other clients send the version, or are asked whether they still wait.
+Known from the [journal](../name-reuse.md), and reproduced on a node. The old SQL then produced the record. A plain `DROP QUERY` could be delayed in the same way.
 
-| History | Required |
-|---|---|
-| An operator replaces a query, and later sends another replacement with `curl`. | It runs. |
-| The same request is sent first, a proxy delays it, and the operator gives up and sends the other. | It is refused. |
+**Cause.** A delayed request has the same bytes as a new one.
 
-The node gets the same bytes in the same state. The only fix is to refuse every replacement without the parameter, which breaks each documented `curl` script that has one. That was not done.
+**Fix.** Once a query has been replaced, an HTTP script needs `catalog_version` to replace or drop it, as it did to purge it.
 
-**Test.** `DelayedReplacementTest` is expected to fail.
+**Cost.** A `curl` script must send the parameter from its second replacement of a query on, and after an automatic one.
+
+**Remains.** A `CREATE OR REPLACE` that was sent before the query's first creation still replaces it. Refusing that would refuse every first replacement. A delayed `CLOSE` overrides nothing, since no statement reopens a stream.
+
+**Test.** `DelayedReplacementTest`.

@@ -6,7 +6,7 @@ Known from the journal. A test overwrote six bytes of one member's log. The back
 
 **Fix.** `backup` verifies the record checksums of every file that it has stored. It repeats the attempt with another copy, and fails if an ingest log or a checkpoint has no intact one. The previous backup then stays.
 
-**Remains.** A damaged block stays in its output file after it has been repaired from a peer. If every replica has such a file, the backup names them and takes one, since it would otherwise fail for good.
+**Remains.** A damaged block stays in its output file after it has been repaired from a peer. If every replica has such a file, the backup names them and takes one, since it would otherwise fail for good. See [N2382](N2382-backup-replaces-intact-file.md).
 
 **Cost.** The command reads its stored blocks once more.
 

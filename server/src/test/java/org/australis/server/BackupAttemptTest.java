@@ -1,12 +1,15 @@
 package org.australis.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -16,6 +19,7 @@ import org.australis.client.RowBuffer;
 import org.australis.client.Source;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.streams.StreamMethods;
@@ -29,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup repeats an attempt whose captures fail, or would restore other rows. */
 @Timeout(120)
@@ -100,17 +105,7 @@ class BackupAttemptTest {
                     .membersByRegion()
                     .get("r01")
                     .getFirst();
-            try (Stream<Path> paths =
-                            Files.walk(clusterDirectory.getDataDirectory(node).resolve("ingest"));
-                    RandomAccessFile chunk = new RandomAccessFile(
-                            paths.filter(path -> path.toString().matches(".*/log/[0-9]+\\.log"))
-                                    .findFirst()
-                                    .orElseThrow()
-                                    .toFile(),
-                            "rw")) {
-                chunk.seek(chunk.length() / 2);
-                chunk.writeBytes("damage");
-            }
+            damageFile(clusterDirectory.getDataDirectory(node), ".*/ingest/.*/log/[0-9]+\\.log");
 
             takeBackup(cluster, _ -> {});
         }
@@ -137,6 +132,50 @@ class BackupAttemptTest {
         }
 
         assertRestoresAllRows(clusterDirectory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedRecordIsNotTakenWhileASilentReplicaOrThePreviousBackupHasIt(boolean hasPreviousBackup)
+            throws Exception {
+        ClusterDirectory clusterDirectory =
+                TestCluster.createDirectory(directory.resolve("cluster"), hasPreviousBackup ? 1 : 3);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+            sendRows(cluster);
+            TestCluster.waitUntil(() -> cluster.getClient().getStatus("q").queries().getFirst().fragments().stream()
+                    .allMatch(fragment -> fragment.checkpointTime() == END));
+            List<String> replicas = cluster.getClient().describeQuery("q").outputNodes();
+            if (hasPreviousBackup) {
+                takeBackup(cluster, _ -> {});
+            } else {
+                cluster.stopNode(replicas.getLast());
+            }
+            damageFile(clusterDirectory.getDataDirectory(replicas.getFirst()), ".*/stable/.*\\.log");
+            List<String> causes = new ArrayList<>();
+
+            assertThatThrownBy(() -> new ClusterBackup(
+                                    cluster.getClient(),
+                                    clusterDirectory.readConfig(),
+                                    directory.resolve("backup"),
+                                    causes::add)
+                            .takeBackup(Duration.ofSeconds(8)))
+                    .as(() -> "retries: " + causes)
+                    .isInstanceOf(AustralisException.class);
+        }
+    }
+
+    private static void damageFile(Path dataDirectory, String pathPattern) throws IOException {
+        try (Stream<Path> paths = Files.walk(dataDirectory);
+                RandomAccessFile file = new RandomAccessFile(
+                        paths.filter(path -> path.toString().matches(pathPattern))
+                                .findFirst()
+                                .orElseThrow()
+                                .toFile(),
+                        "rw")) {
+            file.seek(file.length() / 2);
+            file.writeBytes("damage");
+        }
     }
 
     private static List<String> listFirstStageNodes(TestCluster cluster) {

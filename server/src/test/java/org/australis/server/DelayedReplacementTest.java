@@ -9,12 +9,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DelayedReplacementTest {
     /** The last request stands for one that was sent before the second, and that a proxy has delayed. */
     @Test
-    @ExpectedToFail(value = "U16", withExceptions = AssertionError.class)
     void replacementWithoutACatalogVersionOverridesNoLaterOne(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 1);
                 HttpClient http = HttpClient.newHttpClient()) {

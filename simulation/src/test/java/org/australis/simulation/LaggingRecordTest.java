@@ -54,6 +54,27 @@ class LaggingRecordTest {
         assertThat(fetchStatus("r1").recordReachable()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT amount FROM readings",
+                "SELECT SUM(amount) AS total" + ScriptedCluster.HOPPING_WINDOWS,
+                "SELECT a.amount FROM readings a JOIN readings b ON b.ts BETWEEN a.ts AND a.ts + INTERVAL '20' SECOND",
+                "SELECT amount FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '100' SECOND))"
+                        + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY amount) <= 1"
+            })
+    void survivorProvesTheEndOfTheRecordUnderLiveInput(String select) {
+        script.createQuery("q", "regions = 'r2,r3', placement = 'staged'", select);
+        script.world.getProcess(script.cluster.listReplicas("q", -1).getLast()).crash();
+        for (int second = 0; second < 400; second++) {
+            int sentSecond = second;
+            script.world.schedule(second * SECOND / 20, () -> script.sendSecond(1, sentSecond));
+        }
+        script.world.runFor(12 * SECOND);
+
+        assertThat(fetchStatus("r1").recordReachable()).isTrue();
+    }
+
     /** The remote member has synced the last segment, and the split keeps it from learning of the commit. */
     @Test
     void frontierOnTheMajoritySideIsALowerBoundWhileTheSourcesRegionMayHaveDeliveredMore() {

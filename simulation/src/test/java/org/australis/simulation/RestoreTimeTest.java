@@ -128,6 +128,15 @@ class RestoreTimeTest {
         script.cluster.executeSql(statement);
     }
 
+    @Test
+    void queryKeepsRunningDuringTheHoldUnlessItIsPurged() {
+        script.cluster.executeSql("CREATE QUERY q AS SELECT amount FROM readings");
+        restoreNodesAfter(() -> script.cluster.executeSql("DROP QUERY q"), nodes);
+
+        assertThatThrownBy(() -> script.cluster.executeSql("DROP QUERY q")).hasMessageContaining("send the lost input");
+        script.cluster.executeSql("DROP QUERY q PURGE");
+    }
+
     private void restoreNodesAfter(Runnable lostAction, List<SimulatedProcess> restoredNodes) {
         script.world.runFor(2 * SECOND);
         List<SimulatedDisk> backups =

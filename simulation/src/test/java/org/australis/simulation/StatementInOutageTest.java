@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.Objects;
 import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.ingest.store.PartitionStore;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement that needs a fence runs while a region is cut off or a source is down. */
 class StatementInOutageTest {
@@ -97,6 +101,30 @@ class StatementInOutageTest {
 
         assertThat(reader.formatStableValues()).containsExactly("[6.0]");
         assertThat(reader.getFailure()).contains("query q was dropped");
+    }
+
+    @Test
+    @ExpectedToFail(value = "U54", withExceptions = AssertionError.class)
+    void partitionThatFailsAfterTheProbeBlocksNoOtherQueryForLong() {
+        script.createQuery("q", OPTIONS, "SELECT amount FROM readings WHERE stream_id IN (1, 3)");
+        RecordReader unrelated = script.createQuery("unrelated", OPTIONS, SELECT_FIRST);
+        sendSecond();
+        PartitionStore store = Objects.requireNonNull(script.cluster
+                        .getNode(script.cluster
+                                .listMembers(ScriptedCluster.READINGS, "r1")
+                                .getFirst())
+                        .getIngestService()
+                        .findMember(new PartitionId(ScriptedCluster.READINGS, "r1")))
+                .getStore();
+        var _ = script.cluster.getAdmin().executeSql("CREATE OR REPLACE QUERY q AS " + SELECT_FIRST);
+        script.world.runUntil(() -> !store.getLogged().getFences().isEmpty(), 10 * SECOND);
+
+        script.world.getNetwork().isolate("r3");
+        while (nextSecond < 7) {
+            sendSecond();
+        }
+
+        assertThat(unrelated.getFrontier()).isGreaterThanOrEqualTo((nextSecond - 1) * SECOND);
     }
 
     private void sendSecond() {

@@ -22,8 +22,9 @@ import org.australis.protocol.feed.FeedState;
  *
  * @param isKnown false if output after {@code time} may have been delivered, by a replica that has not answered or has lost it
  * @param failure the failure of the version at {@code time}, or empty
+ * @param liveNodes the replicas that are about to reach the confirmed frontiers, which would make {@code time} known
  */
-record RecordFrontier(long time, boolean isKnown, String failure) {
+record RecordFrontier(long time, boolean isKnown, String failure, List<String> liveNodes) {
     /**
      * {@code versions} is oldest first, and {@code fragments} may include those of other queries.
      *
@@ -55,12 +56,12 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
                                 && (reachableNodes.containsAll(version.listOutputNodes())
                                         || outputs.stream().anyMatch(FragmentStatus::finished)
                                         || (!reachableNodes.isEmpty()
-                                                && includesSilentOutput(
-                                                        snapshot, version, outputs, confirmedFrontiers, time))),
-                        describeFailure(snapshot, version));
+                                                && includesSilentOutput(snapshot, version, confirmedFrontiers, time))),
+                        describeFailure(snapshot, version),
+                        listLiveNodes(snapshot, version, outputs, confirmedFrontiers));
             }
         }
-        return new RecordFrontier(Timestamps.END, true, "");
+        return new RecordFrontier(Timestamps.END, true, "", List.of());
     }
 
     private static String describeFailure(CatalogSnapshot snapshot, QueryEntry version) {
@@ -121,19 +122,26 @@ record RecordFrontier(long time, boolean isKnown, String failure) {
 
     /** Returns whether a replica that has not answered, and may run beyond a split, cannot have passed {@code outputs}. */
     private static boolean includesSilentOutput(
+            CatalogSnapshot snapshot, QueryEntry version, Map<List<String>, Long> confirmedFrontiers, long time) {
+        DrainEntry drain = DrainEntry.find(snapshot, version);
+        return time >= QueryFailures.read(snapshot, version).findRecordEnd()
+                || (drain != null && drain.isEndFinal() && time >= drain.end())
+                || hasReachedInput(snapshot, version, confirmedFrontiers, time);
+    }
+
+    private static List<String> listLiveNodes(
             CatalogSnapshot snapshot,
             QueryEntry version,
             List<FragmentStatus> outputs,
-            Map<List<String>, Long> confirmedFrontiers,
-            long time) {
-        DrainEntry drain = DrainEntry.find(snapshot, version);
-        // Under live input no replica is ever at the committed frontier.
-        boolean followsLiveInput = outputs.stream().anyMatch(output -> output.state() == FeedState.STABLE)
-                && streamKeys(QueryStreams.find(snapshot, version), version).allMatch(confirmedFrontiers::containsKey);
-        return followsLiveInput
-                || time >= QueryFailures.read(snapshot, version).findRecordEnd()
-                || (drain != null && drain.isEndFinal() && time >= drain.end())
-                || hasReachedInput(snapshot, version, confirmedFrontiers, time);
+            Map<List<String>, Long> confirmedFrontiers) {
+        return outputs.size() < version.listOutputNodes().size()
+                        && streamKeys(QueryStreams.find(snapshot, version), version)
+                                .allMatch(confirmedFrontiers::containsKey)
+                ? outputs.stream()
+                        .filter(output -> output.state() == FeedState.STABLE)
+                        .map(FragmentStatus::node)
+                        .toList()
+                : List.of();
     }
 
     /** Stable output never passes the committed frontier of a stream that it reads. */

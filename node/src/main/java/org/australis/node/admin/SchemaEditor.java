@@ -141,6 +141,12 @@ final class SchemaEditor {
             draft.releaseName(QueryEntry.KIND, drop.name(), PurgeConfirmer.listRecordNodes(config, versions));
             return "dropped query " + drop.name() + " and purged its record";
         }
+        if (!query.dropped() && draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) != null) {
+            throw new AustralisException(
+                    Code.CONFLICT,
+                    "the restore may have lost stable rows of query " + drop.name()
+                            + "; run 'australis nodes release', send the lost input again, and then repeat the statement");
+        }
         for (QueryEntry version : versions) {
             if (!version.dropped()) {
                 QueryFailures failures = QueryFailures.read(draft.getSnapshot(), version);

@@ -144,17 +144,19 @@ final class ScriptGuard {
         }
     }
 
-    /** A statement that deletes data must also not have been sent before the first creation or a replacement of its target. */
+    /**
+     * A statement that replaces or drops a query must also not have been sent before a replacement of it, and one that deletes data
+     * not before the first creation of its target.
+     */
     private static boolean mayMeanEarlierObject(Statement statement, Target target, CatalogSnapshot snapshot) {
         return ReleasedNameEntry.mayBeReused(snapshot, target.kind().toKey(target.name()))
                 || (statement instanceof Statement.DropTable table && table.ifExists())
-                || (statement instanceof Statement.DropQuery query
-                        && query.purge()
-                        && (query.ifExists()
-                                || !snapshot.get(QueryEntry.KIND, query.name())
-                                        .span()
-                                        .predecessor()
-                                        .isEmpty()));
+                || (statement instanceof Statement.DropQuery query && query.purge() && query.ifExists())
+                || ((statement instanceof Statement.DropQuery || statement instanceof Statement.CreateQuery)
+                        && !snapshot.get(QueryEntry.KIND, target.name())
+                                .span()
+                                .predecessor()
+                                .isEmpty());
     }
 
     void recordTargets(List<Statement> statements, CatalogSnapshot snapshot) {

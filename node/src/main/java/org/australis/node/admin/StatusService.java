@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -42,6 +43,9 @@ public final class StatusService {
             new RpcMethod<>("get_node_report", ReportRequest.class, NodeReport.class);
 
     private static final long OVERLOAD_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+    private static final long REFRESH_DELAY_NANOS = 250 * Timestamps.MILLISECOND;
+    /** Leaves time for one more report after a silent node's has timed out. */
+    private static final long REFRESH_TIMEOUT_NANOS = NodeProbe.TIMEOUT_NANOS + Timestamps.SECOND;
 
     /** {@code queryId} selects the fragments of one query, or is 0 for all. */
     record ReportRequest(long queryId) {}
@@ -161,6 +165,7 @@ public final class StatusService {
 
     private CompletableFuture<ClusterStatus> collectStatus(
             CatalogSnapshot snapshot, long queryId, List<QueryEntry> queries, List<String> tables) {
+        long deadlineNanos = endpoint.monotonicNanos() + REFRESH_TIMEOUT_NANOS;
         List<FragmentStatus> fragments = new ArrayList<>();
         List<ScanErrors> scanErrors = new ArrayList<>();
         Map<PartitionId, Set<String>> unrepairedHolders = new HashMap<>();
@@ -194,7 +199,7 @@ public final class StatusService {
                 .filter(table -> !snapshot.get(TableEntry.KIND, table).streams().isEmpty())
                 .map(streams::fetchTableStatus)
                 .toList());
-        return nodes.thenCombine(streamsByTable, (nodeStatuses, tableStatuses) -> {
+        return nodes.thenCompose(nodeStatuses -> streamsByTable.thenCompose(tableStatuses -> {
             List<StreamStatus> streamStatuses = tableStatuses.stream()
                     .flatMap(table -> table.streams().stream())
                     .toList();
@@ -206,35 +211,70 @@ public final class StatusService {
                             stream -> List.of(stream.table(), stream.region(), stream.name()),
                             StreamStatus::committedFrontier,
                             Math::max));
-            BlockerDiagnosis diagnosis =
-                    new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses, fragments, unrepairedHolders);
             Set<String> reachableNodes = nodeStatuses.stream()
                     .filter(node -> node.reachable() && catalog.isAvailable())
                     .map(NodeStatus::name)
                     .collect(Collectors.toSet());
-            RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
-            return new ClusterStatus(
-                    catalog.isAvailable() && topology.isMeasured(),
-                    catalog.isAvailable(),
-                    catalog.describeRestoreHold(),
-                    nodeStatuses,
-                    listLinks(topology),
-                    streamStatuses,
-                    queries.stream()
-                            .map(query -> QuerySummary.summarizeQuery(
-                                    query.listProducers(snapshot),
-                                    fragments,
-                                    RecordFrontier.computeFrontier(
-                                            snapshot,
-                                            query.listProducers(snapshot),
-                                            fragments,
-                                            confirmedFrontiers,
-                                            reachableNodes),
-                                    scanErrors,
-                                    diagnosis,
-                                    PlanCheckEntry.findProblem(snapshot, query)))
-                            .toList());
-        });
+            Function<QueryEntry, RecordFrontier> frontierFinder = query -> RecordFrontier.computeFrontier(
+                    snapshot, query.listProducers(snapshot), fragments, confirmedFrontiers, reachableNodes);
+            return refreshLiveReplicas(queryId, queries, fragments, frontierFinder, deadlineNanos)
+                    .thenApply(_ -> {
+                        BlockerDiagnosis diagnosis = new BlockerDiagnosis(
+                                snapshot, nodeStatuses, streamStatuses, fragments, unrepairedHolders);
+                        RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
+                        return new ClusterStatus(
+                                catalog.isAvailable() && topology.isMeasured(),
+                                catalog.isAvailable(),
+                                catalog.describeRestoreHold(),
+                                nodeStatuses,
+                                listLinks(topology),
+                                streamStatuses,
+                                queries.stream()
+                                        .map(query -> QuerySummary.summarizeQuery(
+                                                query.listProducers(snapshot),
+                                                fragments,
+                                                frontierFinder.apply(query),
+                                                scanErrors,
+                                                diagnosis,
+                                                PlanCheckEntry.findProblem(snapshot, query)))
+                                        .toList());
+                    });
+        }));
+    }
+
+    /**
+     * While a replica is silent, only one that has reached the confirmed input proves the end of a record. Under live input each trails
+     * it, so this replaces their elements of {@code fragments} by later ones, until they have reached it or {@code deadlineNanos} is near.
+     */
+    private CompletableFuture<Boolean> refreshLiveReplicas(
+            long queryId,
+            List<QueryEntry> queries,
+            List<FragmentStatus> fragments,
+            Function<QueryEntry, RecordFrontier> frontierFinder,
+            long deadlineNanos) {
+        long timeoutNanos = deadlineNanos - endpoint.monotonicNanos() - REFRESH_DELAY_NANOS;
+        List<String> nodes = queries.stream()
+                .map(frontierFinder)
+                .filter(frontier -> !frontier.isKnown())
+                .flatMap(frontier -> frontier.liveNodes().stream())
+                .distinct()
+                .toList();
+        if (nodes.isEmpty() || timeoutNanos <= 0) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> delay = new CompletableFuture<>();
+        endpoint.scheduler().schedule(REFRESH_DELAY_NANOS, () -> delay.complete(true));
+        return delay.thenCompose(_ -> Futures.collectAll(nodes.stream()
+                        .map(node -> endpoint.rpc()
+                                .call(node, GET_NODE_REPORT, new ReportRequest(queryId), timeoutNanos)
+                                .thenApply(report -> {
+                                    fragments.removeIf(
+                                            fragment -> fragment.node().equals(node));
+                                    return fragments.addAll(report.fragments());
+                                })
+                                .exceptionally(_ -> false))
+                        .toList()))
+                .thenCompose(_ -> refreshLiveReplicas(queryId, queries, fragments, frontierFinder, deadlineNanos));
     }
 
     private static List<ClusterStatus.RegionLink> listLinks(RegionTopology topology) {

@@ -138,13 +138,15 @@ final class BackupAttempt {
 
     /**
      * Returns {@code files} unless one fails its own checksums. A damaged block stays in an output file after its repair, so
-     * such a file is accepted if its replica is selected again, for lack of an intact one.
+     * such a file is accepted if its replica is selected again, because all have damage, unless it would replace an intact one.
      */
     private List<StoredFile> verifyFiles(String node, List<StoredFile> files) {
         List<String> refusedPaths = new ArrayList<>();
         for (StoredFile file : files) {
             if (!RecordFile.isIntact(new StoredFileReader(blocks, file))
-                    && (faults.recordDamage(node, file.path()) || !file.path().contains("/stable/"))) {
+                    && (faults.recordDamage(node, file.path())
+                            || !file.path().contains("/stable/")
+                            || hasIntactPredecessor(file))) {
                 refusedPaths.add(file.path());
             }
         }
@@ -152,6 +154,13 @@ final class BackupAttempt {
             throw BackupMethods.createRetryError(node + " has damage in " + String.join(", ", refusedPaths));
         }
         return files;
+    }
+
+    private boolean hasIntactPredecessor(StoredFile file) {
+        return downloader.listPreviousFiles().stream()
+                .anyMatch(previous -> previous.path().equals(file.path())
+                        && previous.blockHashes().stream().allMatch(blocks::hasIntactBlock)
+                        && RecordFile.isIntact(new StoredFileReader(blocks, previous)));
     }
 
     private StoredCatalog downloadCatalog() {

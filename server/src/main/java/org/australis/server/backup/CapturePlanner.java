@@ -75,6 +75,9 @@ final class CapturePlanner {
         List<FragmentStatus> statuses = listStatuses(fragment);
         long inputStart = computeInputStart(fragment);
         boolean haveAllAnswered = statuses.size() == fragment.listReplicas().size();
+        String directory = createFragmentId(fragment).toDirectory();
+        boolean mayHaveIntactCopy =
+                fragment.listReplicas().stream().anyMatch(node -> !faults.hasDamage(node, directory));
         long durableEnd =
                 statuses.stream().mapToLong(FragmentStatus::checkpointTime).reduce(Timestamps.BEGINNING, Math::max);
         return statuses.stream()
@@ -86,7 +89,8 @@ final class CapturePlanner {
                 // Such a replica may also have copied a peer's state, and not have saved it yet.
                 .filter(status -> status.checkpointTime() >= Math.min(durableEnd, inputStart))
                 .map(FragmentStatus::node)
-                .min(faults.createNodeOrder(createFragmentId(fragment).toDirectory()))
+                .filter(node -> !mayHaveIntactCopy || !faults.hasDamage(node, directory))
+                .min(faults.createNodeOrder(directory))
                 .orElseThrow(() -> createMissingCopyError(fragment.formatName(), fragment.listReplicas()));
     }
 

@@ -28,7 +28,7 @@ final class CopyFaults {
                 .thenComparing(node -> failureCountsByNode.getOrDefault(node, 0));
     }
 
-    private boolean hasDamage(String node, String directory) {
+    boolean hasDamage(String node, String directory) {
         return damagedFiles.stream()
                 .anyMatch(file -> file.node().equals(node) && file.path().startsWith(directory + "/"));
     }

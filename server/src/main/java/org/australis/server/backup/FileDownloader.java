@@ -24,10 +24,17 @@ final class FileDownloader {
     private final Map<String, StoredFile> knownFilesByPath = new ConcurrentHashMap<>();
     private final AtomicLong transferredBytes = new AtomicLong();
     private final BlockStore blocks;
+    private final List<StoredFile> previousFiles;
 
     FileDownloader(BlockStore blocks, List<StoredFile> knownFiles) {
         this.blocks = blocks;
+        previousFiles = knownFiles;
         knownFiles.forEach(file -> knownFilesByPath.put(file.path(), file));
+    }
+
+    /** Returns the files of the previous backup. */
+    List<StoredFile> listPreviousFiles() {
+        return previousFiles;
     }
 
     long getTransferredBytes() {

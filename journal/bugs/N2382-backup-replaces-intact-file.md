@@ -1,0 +1,13 @@
+# N2382: With one replica down, `backup` replaced an intact record by a damaged one
+
+Status: fixed
+
+Found by the tester of the fixes, a model. The restored record had 7,842 of 9,000 rows.
+
+**Cause.** The fix of [U6](U6-backup-copies-damage.md) accepted a damaged output file whenever its replica was selected twice, also if the others were merely silent.
+
+**Fix.** Such a file is accepted only after the command has found damage on every replica, and never in place of an intact file of that name in the previous backup.
+
+**Remains.** If every replica has damage, the command cannot tell which has repaired it.
+
+**Test.** `BackupAttemptTest.damagedRecordIsNotTakenWhileASilentReplicaOrThePreviousBackupHasIt`. Its case of a silent replica can also pass because the scrub finds the damage first.

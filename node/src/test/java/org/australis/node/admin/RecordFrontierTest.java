@@ -1,0 +1,44 @@
+package org.australis.node.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.wire.Json;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.feed.FeedState;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecordFrontierTest {
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void stableSurvivorProvesTheEndOnlyAtTheConfirmedFrontier(long lagNanos, boolean isKnown) {
+        AdminFixture cluster = new AdminFixture(1, 3);
+        cluster.executeSql(AdminFixture.CREATE_TABLE
+                + "CREATE STREAM '1' INTO events WITH (region = 'r01', site = '1', start = '2020-01-01T00:00:00Z');"
+                + "CREATE QUERY q WITH (start = 'earliest') AS SELECT snr FROM events");
+        cluster.world.runFor(5 * SECOND);
+        CatalogSnapshot snapshot = cluster.getNode("r01-n01").getCatalog().getSnapshot();
+        QueryEntry query = snapshot.get(QueryEntry.KIND, "q");
+        String node = query.listOutputNodes().getFirst();
+        ObjectNode status = Json.MAPPER.valueToTree(
+                cluster.getNode(node).listFragmentStatuses().getFirst());
+        status.set("state", Json.MAPPER.valueToTree(FeedState.STABLE));
+        FragmentStatus survivor = Json.MAPPER.convertValue(status, FragmentStatus.class);
+
+        RecordFrontier frontier = RecordFrontier.computeFrontier(
+                snapshot,
+                List.of(query),
+                List.of(survivor),
+                Map.of(List.of("events", "r01", "1"), survivor.stableFrontier() + lagNanos),
+                Set.of(node));
+
+        assertThat(frontier.isKnown()).isEqualTo(isKnown);
+    }
+}
