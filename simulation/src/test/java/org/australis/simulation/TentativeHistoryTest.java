@@ -6,6 +6,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.australis.core.io.Capacities;
@@ -14,7 +15,8 @@ import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fresh tentative rows have the earlier input that is reachable. Streams 1 and 2 send readings, and stream 3 markers or versions. */
 class TentativeHistoryTest {
@@ -49,19 +51,29 @@ class TentativeHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void temporalJoinGetsNewVersionsWhileTheyLag(int parallelism) {
+    @CsvSource({"1, 5", "2, 5", "1, 40"})
+    void temporalJoinGetsNewVersionsWhileTheyLag(int parallelism, int lagSeconds) {
+        assertThat(findVersionAge(parallelism, lagSeconds)).isLessThan(2 * lagSeconds + 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N2303", withExceptions = AssertionError.class)
+    void temporalJoinOfSeveralFragmentsGetsNewVersionsThatLagByOverTheHorizon() {
+        assertThat(findVersionAge(2, 40)).isLessThan(2 * 40 + 10);
+    }
+
+    /** Returns the age in seconds of the version of the newest row, after 6 times the lag. */
+    private double findVersionAge(int parallelism, int lagSeconds) {
         createCatalogue();
         RecordReader reader = script.createQuery("matches", "parallelism = " + parallelism, TEMPORAL_JOIN);
-
-        runSeconds(0, 65, second -> {
+        int endSecond = 6 * lagSeconds;
+        runSeconds(0, endSecond, second -> {
             script.sendSecond(1, second);
-            if (second >= 5) {
-                script.sendSecond(3, second - 5);
+            if (second >= lagSeconds) {
+                script.sendSecond(3, second - lagSeconds);
             }
         });
-
-        assertThat(findNewestValue(reader)).isGreaterThan(45);
+        return endSecond - Objects.requireNonNullElse(findNewestValue(reader), 0.0);
     }
 
     @Test

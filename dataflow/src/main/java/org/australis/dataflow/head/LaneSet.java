@@ -310,7 +310,13 @@ final class LaneSet {
 
         // Input that has waited this long for a trailing lane is backlog.
         overdueInput.removeBefore(Timestamps.subtract(getForemostLane().getFrontier(), HORIZON));
-        return tryForkHistoryLane(nowNanos) || tryForkRefreshLane(nowNanos);
+        if (staleness.checkStaleness(this, getStableLane(), input.getStableFrontier(), nowNanos, SNAPSHOT_INTERVAL)) {
+            // Input that always lags arrives behind the foremost lane, and the stable lane that reads it never passes
+            // that lane.
+            getForemostLane().recordSkippedInput(getStableLane().getCursor());
+            staleness.restart();
+        }
+        return tryForkHistoryLane(nowNanos);
     }
 
     /** Returns whether a trailing lane that reads {@code readStreams} could only repeat the output of the foremost lane. */
@@ -369,31 +375,6 @@ final class LaneSet {
                 && input.getStableFrontier() < Math.min(overdueFrontier, Timestamps.add(parent.getFrontier(), HORIZON));
         return (isBlockedRoot || !StreamSets.isSubset(unavailable, parent.getOmittedStreams()))
                 && tryAddChild(parent, new Fork(from, parent.getFrontier(), from, unavailable, false), nowNanos);
-    }
-
-    /** Input that always lags arrives behind the foremost lane, and the stable lane that reads it never passes that lane. */
-    private boolean tryForkRefreshLane(long nowNanos) {
-        Lane stable = getStableLane();
-        Lane foremost = getForemostLane();
-        long lag = Timestamps.subtract(foremost.getFrontier(), stable.getFrontier());
-        // The new lane repeats that much input, so this period limits it to the work of one further lane.
-        boolean isDue = staleness.checkStaleness(
-                this, stable, input.getStableFrontier(), nowNanos, Math.max(lag, SNAPSHOT_INTERVAL));
-        if (!isDue
-                || stable.getCursor() < failedStepEnd
-                || !tryAddChild(
-                        stable,
-                        new Fork(
-                                stable.getCursor(),
-                                stable.getFrontier(),
-                                foremost.getFrontier(),
-                                foremost.getOmittedStreams(),
-                                false),
-                        nowNanos)) {
-            return false;
-        }
-        staleness.restart();
-        return true;
     }
 
     /** A new lane reads what is buffered. Only a trailing one fetches, and only if the overdue input itself is not buffered. */

@@ -142,7 +142,9 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 && stable.getFrontier() >= Timestamps.add(lanes.getStableLane().getFrontier(), LaneSet.HORIZON)
                 && union.getStableFrontier() < Timestamps.add(stable.getFrontier(), LaneSet.HORIZON)
                 && replicaDriver.isStableLaneBlocked();
-        return (isStale && stable.getFrontier() > rootTime) || lacksHistory;
+        // Further behind, the new tree would begin by skipping input, and its first output would be worse.
+        boolean isNear = lanes.getForemostLane().getFrontier() <= Timestamps.add(stable.getFrontier(), LaneSet.HORIZON);
+        return (isStale && isNear && stable.getFrontier() > rootTime) || lacksHistory;
     }
 
     @Override
