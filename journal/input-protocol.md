@@ -51,4 +51,4 @@ The real runs had 4 regions, 8 nodes and 60,000 rows/s on 4 shared cores, unless
 ## Open
 
 Queries share a fetch only while their cursors are close. In the first overload, the WAN carried about 2.4 GB after the load had ended, for about 100 MB of input.
-The likely cause is that each query fetched the span alone. A replay that reads each slice once for all queries would remove that.
+The likely cause is that each query fetched the span alone. A replay that reads each slice once for all queries would remove that. Replay jobs have done so: see [U53](bugs/U53-each-query-fetches-its-backlog.md).

@@ -16,4 +16,4 @@ Status: fixed for 3,000 such streams in one region; 30,000 still overload a node
 
 - **Remaining.** A set of one stream is a `BitSet` as long as its index, and progress has one for each stream, so a tick still costs the square of the streams divided by 64. At 30,000 that saturates the loops, as does the status (N994). It needs sparse sets throughout.
 - **Not chosen.** Rounding the boundaries at the member would hold back the last rows of each segment until the next one, and streams that stop would still have distinct ends.
-- **Tests.** `UnalignedStreamsTest` takes 5 s of CPU, and 41 s without the fix. `InputBufferTest.gapsAndPartsOfManyGroupsEqualThoseOfTheModel` checks the index.
+- **Tests.** `UnalignedStreamsTest` takes 5 s of CPU, and 41 s without the fix. `InputBufferTest.gapsAndPartsOfManyGroupsEqualThoseOfTheModel` checks the index. `UnalignedStreamsTest.progressOfTensOfThousandsOfStreamsTakesLinearMemory` is expected to fail.

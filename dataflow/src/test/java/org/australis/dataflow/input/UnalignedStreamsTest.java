@@ -7,9 +7,14 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Capacities;
 import org.australis.dataflow.input.InputCluster.Row;
+import org.australis.dataflow.input.wire.InputMessage;
+import org.australis.dataflow.input.wire.StreamGroup;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each stream ends its segments at its own phase of the second, so no two share a span or a frontier. */
 class UnalignedStreamsTest {
@@ -21,6 +26,29 @@ class UnalignedStreamsTest {
 
     private final InputCluster cluster =
             new InputCluster(1, Capacities.DEFAULT, Collections.nCopies(STREAM_COUNT, "home"), true);
+
+    /** A member reports its progress ten times a second. */
+    @Test
+    @ExpectedToFail(value = "N2100", withExceptions = AssertionError.class)
+    void progressOfTensOfThousandsOfStreamsTakesLinearMemory() {
+        int streamCount = 20_000;
+        List<TableEntry.Stream> streams = IntStream.range(0, streamCount)
+                .mapToObj(index -> InputCluster.createStream(index, 0, 0))
+                .toList();
+        InputSession session =
+                new InputSession(new TableStreams(new TableEntry(cluster.table.definition(), 0, streams)));
+        session.applyMembership(new InputMessage.Membership(streams, List.of(), List.of()));
+
+        session.applyProgress(new InputMessage.Progress(IntStream.range(0, streamCount)
+                .mapToObj(index -> new StreamGroup(
+                        InputCluster.createSet(index), index, index, StreamGroup.Activity.RESPONSIVE, List.of()))
+                .toList()));
+
+        long byteCount = session.getGroups().stream()
+                .mapToLong(group -> group.streams().size() / Byte.SIZE)
+                .sum();
+        assertThat(byteCount).isLessThan(256L * streamCount);
+    }
 
     @Test
     void readerOfThousandsOfStreamsKeepsUp() {
