@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ingest --listen} on loopback. */
 @Timeout(180)
@@ -52,15 +54,19 @@ class ListenCommandTest extends SingleNodeFixture {
         }
     }
 
-    @Test
-    void aResetConnectionLeavesAGap() throws Exception {
-        String table = "reset";
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResetConnectionLeavesAGap(boolean endsWithinObject) throws Exception {
+        String table = "reset_" + endsWithinObject;
         createTable(table, 1);
         try (CommandProcess ingest =
                 startCommand("ingest", table, "--listen=0", "--allow-unauthenticated", "--on-error=skip")) {
             int port = waitForPort(ingest);
             try (Socket socket = new Socket(LOOPBACK, port)) {
-                socket.getOutputStream().write(formatRows("1,1,10", "3,1,30").getBytes(StandardCharsets.UTF_8));
+                String objects = "{\n\"ts\": \"%s\",\n\"n\": 10\n}\n{\n\"ts\": \"%s\",\n\"n\": 30\n}\n{\n"
+                        .formatted(formatTime(1), formatTime(3));
+                String text = endsWithinObject ? objects : formatRows("1,1,10", "3,1,30");
+                socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
                 readRecordUntil(table, 2);
                 socket.setSoLinger(true, 0);
             }

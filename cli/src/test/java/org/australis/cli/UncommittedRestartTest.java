@@ -58,12 +58,21 @@ class UncommittedRestartTest {
         ClusterDirectory cluster = createCluster(directory, List.of("r0", "r1", "r2"));
         Path file = Files.writeString(directory.resolve("live.csv"), "ts,id\n2026-01-01,1\n2026-01-02,2\n");
         Object[] command = {
-            "ingest", "t", file, "--follow", "--all-streams", "--region=r" + localIndex, "--cluster", directory
+            "ingest",
+            "t",
+            file,
+            "--follow",
+            "--stream=1",
+            "--stream=2",
+            "--region=r" + localIndex,
+            "--cluster",
+            directory
         };
         try (NodeServer _ = NodeServer.start(cluster, "n" + localIndex)) {
             try (NodeServer _ = NodeServer.start(cluster, "n0");
                     NodeServer _ = NodeServer.start(cluster, "n" + (3 - localIndex))) {
                 String sql = "CREATE TABLE t (ts TIMESTAMP(6), id INT) WITH (stream_column = 'id');"
+                        + " CREATE STREAM '3' INTO t WITH (region = 'r0');"
                         + " CREATE STREAM '1' INTO t WITH (region = 'r0'); CREATE STREAM '2' INTO t WITH (region = 'r"
                         + localIndex + "')";
                 CommandResult.runCommand("sql", "--cluster", directory, "-e", sql)
@@ -75,6 +84,24 @@ class UncommittedRestartTest {
             SingleNodeFixture.appendText(file, "2026-01-03,2\n");
             try (CommandProcess agent = new CommandProcess(directory, Main.class, command)) {
                 agent.waitForOutput("rows read 1, sent 1");
+            }
+            // Stream 3 is new to this machine, so its command may have to wait. It must not hold back that of stream 2.
+            Path remoteFile = Files.writeString(directory.resolve("remote.csv"), "ts,id\n2026-01-04,3\n");
+            SingleNodeFixture.appendText(file, "2026-01-04,2\n");
+            try (CommandProcess waiting = new CommandProcess(
+                    directory,
+                    Main.class,
+                    "ingest",
+                    "t",
+                    remoteFile,
+                    "--follow",
+                    "--region=r" + localIndex,
+                    "--cluster",
+                    directory)) {
+                waiting.waitForOutput("rows read");
+                try (CommandProcess agent = new CommandProcess(directory, Main.class, command)) {
+                    agent.waitForOutput("rows read 1, sent 1");
+                }
             }
         }
     }

@@ -21,6 +21,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class UnprovenSpanTest extends SingleNodeFixture {
     @Test
+    void aFirstBlockOfAnUnusedStreamKeepsTheProofOfTheOthers() {
+        createTable("continued", 1, 2);
+        runWithInput(formatRows("1,1,10") + "#end " + formatTime(2) + "\n", "ingest", "continued", "--marker=#end")
+                .assertSuccess();
+        String input = "#end " + formatTime(2) + "\n" + formatRows("3,2,30") + "#end " + formatTime(4) + "\n"
+                + formatTime(5) + ",1,50\n";
+        runWithInput(input, "ingest", "continued", "--marker=#end", "--close").assertSuccess();
+        assertThat(readRecord("continued")).isEqualTo("1,11,10 2,12,30 1,11,50");
+    }
+
+    @Test
     void theEndOfAPipeDoesNotEndABlock() {
         createTable("partial", 1);
         String start = formatRows("1,1,10") + "#end " + formatTime(2) + "\n" + formatTime(4) + ",1,40\n";

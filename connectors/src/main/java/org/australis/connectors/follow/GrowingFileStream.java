@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
 import org.australis.connectors.input.TextPosition;
@@ -145,7 +146,7 @@ public final class GrowingFileStream extends InputStream {
 
     /**
      * Returns whether {@code successor} is a rewritten copy of this file: it begins with the same row, or has two different rows of
-     * this file near its start. One equal row may be a second event with the same values.
+     * this file near its start or end. One equal row may be a second event with the same values.
      */
     public boolean isRepeatedBy(OpenFile successor) throws IOException {
         List<String> head = file.readLinesBefore(Math.min(offset, OpenFile.LINE_SAMPLE_BYTES));
@@ -155,7 +156,14 @@ public final class GrowingFileStream extends InputStream {
         lines.addAll(file.readLinesBefore(offset));
         String formatText = lastPosition.formatText();
         return probe.countRows(prefixLength < 0 ? head : head.subList(0, prefixLength), formatText) > 0
-                || probe.countRows(newHead.stream().filter(lines::remove).toList(), formatText) > 1;
+                || probe.countRows(
+                                Stream.concat(
+                                                newHead.stream(),
+                                                successor.readLinesBefore(successor.channel.size()).stream())
+                                        .filter(lines::remove)
+                                        .toList(),
+                                formatText)
+                        > 1;
     }
 
     private void requireUnchangedTail() throws IOException {

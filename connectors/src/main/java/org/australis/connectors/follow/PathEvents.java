@@ -48,6 +48,7 @@ public final class PathEvents implements Closeable {
     private int renameCookie;
 
     private int creationCount;
+    private boolean hasLostNameEvents;
     private WriteHistory writes = new WriteHistory();
     private boolean isClosed;
 
@@ -76,6 +77,13 @@ public final class PathEvents implements Closeable {
         int count = creationCount;
         creationCount = 0;
         return count;
+    }
+
+    /** Returns whether the queue has overflowed since the last call, while some name in a watched directory has changed. */
+    public synchronized boolean takeLostNameEvents() {
+        boolean hasLostEvents = hasLostNameEvents;
+        hasLostNameEvents = false;
+        return hasLostEvents;
     }
 
     /** Returns the history of the last file that the events have shown at the path. */
@@ -114,7 +122,7 @@ public final class PathEvents implements Closeable {
         renameCookie = mask == IN_MOVED_FROM ? cookie : renameCookie;
         if (watch == OVERFLOW_WATCH) {
             // Writes to any file of the directory fill the queue, but only a change of a name sets its time.
-            creationCount += readDirectoryTimes().equals(directoryTimes) ? 0 : 2;
+            hasLostNameEvents |= !readDirectoryTimes().equals(directoryTimes);
             writes.recordLostEvents();
         } else if (event.get(JAVA_INT, NAME_LENGTH_OFFSET) > 0
                 && entries.contains(new Entry(watch, event.getString(NAME_OFFSET)))) {

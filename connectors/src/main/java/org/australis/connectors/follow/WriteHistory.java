@@ -2,13 +2,15 @@ package org.australis.connectors.follow;
 
 /**
  * The order of the writes, opens and closes of one file since its content was last read. Linux reports a truncation as a
- * write, so any write after another open or a close may be one. Thread-safe.
+ * write, so any write after a close may be one, and so may one between another open and a close. An open alone may be a reader's. Thread-safe.
  */
 public final class WriteHistory {
     /** The states, in the order in which a file passes them. */
     private enum State {
         UNWRITTEN,
         WRITTEN,
+        OPENED,
+        WRITTEN_AFTER_OPEN,
         REOPENED,
         REWRITTEN
     }
@@ -25,18 +27,26 @@ public final class WriteHistory {
     synchronized void recordOpen() {
         if (expectedOpenCount > 0) {
             expectedOpenCount--;
-        } else {
-            recordClose();
+        } else if (state == State.WRITTEN) {
+            state = State.OPENED;
         }
     }
 
     synchronized void recordClose() {
-        state = state == State.WRITTEN ? State.REOPENED : state;
+        state = switch (state) {
+            case WRITTEN, OPENED -> State.REOPENED;
+            case WRITTEN_AFTER_OPEN -> State.REWRITTEN;
+            case UNWRITTEN, REOPENED, REWRITTEN -> state;
+        };
     }
 
     synchronized void recordWrite() {
         writeCount++;
-        state = state.compareTo(State.REOPENED) < 0 ? State.WRITTEN : State.REWRITTEN;
+        state = switch (state) {
+            case UNWRITTEN, WRITTEN -> State.WRITTEN;
+            case OPENED, WRITTEN_AFTER_OPEN -> State.WRITTEN_AFTER_OPEN;
+            case REOPENED, REWRITTEN -> State.REWRITTEN;
+        };
     }
 
     synchronized void recordLostEvents() {
@@ -56,7 +66,8 @@ public final class WriteHistory {
      */
     synchronized boolean recordRead(long earlierWriteCount, boolean isEmpty) {
         boolean coversAllWrites = writeCount == earlierWriteCount;
-        boolean mayBeTruncated = state == State.REWRITTEN || (state == State.REOPENED && isEmpty && coversAllWrites);
+        boolean mayBeTruncated =
+                state == State.REWRITTEN || (state.compareTo(State.OPENED) >= 0 && isEmpty && coversAllWrites);
         state = coversAllWrites ? State.UNWRITTEN : state;
         return mayBeTruncated;
     }

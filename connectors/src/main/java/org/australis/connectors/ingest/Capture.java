@@ -17,6 +17,7 @@ import org.australis.connectors.ingest.CaptureDirectory.Description;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
 import org.australis.connectors.input.RawLines;
+import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.TextPosition;
@@ -257,8 +258,8 @@ final class Capture implements LiveInput, Closeable {
                         spool.openStream(connection, end.offset()),
                         end,
                         "the connection has an error (" + exception.getMessage() + ")",
-                        (lines, linesEnd) -> context.tasks()
-                                .accept(() -> RowChunk.createRejected(lines).withEndPosition(linesEnd)));
+                        (lines, linesEnd) ->
+                                context.tasks().accept(() -> rejectLines(lines).withEndPosition(linesEnd)));
             }
             sharedContext.tasks().accept(() -> RowChunk.EMPTY.withConnection(connection, true));
         } catch (IOException exception) {
@@ -266,6 +267,11 @@ final class Capture implements LiveInput, Closeable {
                 throw new UncheckedIOException(exception);
             });
         }
+    }
+
+    private static RowChunk rejectLines(List<Rejection> lines) {
+        boolean hasLoss = lines.stream().anyMatch(line -> line.text().startsWith(Input.LOSS_PREFIX));
+        return hasLoss ? RowChunk.createLoss(lines) : RowChunk.createRejected(lines);
     }
 
     private String formatName(long connection) {

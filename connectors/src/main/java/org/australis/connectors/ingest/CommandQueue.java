@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * with the streams that it may need, which counts while the command holds the lock {@code entry-NAME}.
  */
 final class CommandQueue implements Closeable {
+    private static final int UNREPORTED_POLL_COUNT = 100;
     private static final String ENTRY_PREFIX = "entry-";
 
     /** It has its own directory, since a listing may omit a file that is being replaced. */
@@ -56,8 +58,12 @@ final class CommandQueue implements Closeable {
     }
 
     /** Waits until every older command knows its streams. */
-    void waitForSelections() throws InterruptedException {
-        while (listOlderSelections().stream().anyMatch(StreamSelection::isEmpty)) {
+    void waitForSelections(Consumer<String> messages) throws InterruptedException {
+        for (int pollCount = 0; listOlderSelections().stream().anyMatch(StreamSelection::isEmpty); pollCount++) {
+            if (pollCount == UNREPORTED_POLL_COUNT) {
+                messages.accept(
+                        "an earlier ingest on this machine has not yet read which streams it has; waiting for it");
+            }
             Thread.sleep(StreamLocks.POLL_INTERVAL);
         }
     }

@@ -172,6 +172,9 @@ final class FollowedFile implements LiveInput, Closeable {
                 watcher.getCurrentFile().setFollowsBreak(true);
             }
             replacePreviousFile(file, stream.computeEndPosition());
+            if (file.inode == watcher.getCurrentFile().inode) {
+                replacePreviousFile(null, TextPosition.START);
+            }
         }
     }
 

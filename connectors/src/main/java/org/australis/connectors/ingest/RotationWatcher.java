@@ -31,6 +31,9 @@ final class RotationWatcher implements Closeable {
     /** The number of files that have had the path after the last of {@link #files}. */
     private int creationCount;
 
+    /** Whether {@link #creationCount} may lack files. It does not if the last file still has the path. */
+    private boolean hasLostEvents;
+
     final boolean missedFileWhileWaiting;
     private boolean hasBreak;
     private boolean isClosed;
@@ -98,7 +101,7 @@ final class RotationWatcher implements Closeable {
 
     /** Returns whether bytes that no open file has may precede the unread ones. */
     synchronized boolean mayHaveMissedFile() {
-        return creationCount > 0 || hasBreak;
+        return creationCount > 0 || hasLostEvents || hasBreak;
     }
 
     @Override
@@ -132,6 +135,7 @@ final class RotationWatcher implements Closeable {
             creationCount += takeCreationCount();
             long inode = OpenFile.readInode(path);
             boolean isLastFile = !files.isEmpty() && inode == files.getLast().inode;
+            hasLostEvents &= !isLastFile;
             // The same file has got the path again. After two creations, another may have had it in between.
             creationCount = isLastFile && creationCount == 1 ? 0 : creationCount;
             // logrotate creates a file before it sets its owner and mode.
@@ -150,7 +154,8 @@ final class RotationWatcher implements Closeable {
             int newCount = takeCreationCount();
             creationCount += newCount;
             if (file != null && newCount == 0) {
-                file.setFollowsBreak(files.isEmpty() ? creationCount > 1 : creationCount != 1);
+                file.setFollowsBreak(hasLostEvents || (files.isEmpty() ? creationCount > 1 : creationCount != 1));
+                hasLostEvents = false;
                 if (events != null && !isAppendOnly) {
                     file.watchWrites(events, writes);
                 }
@@ -163,7 +168,12 @@ final class RotationWatcher implements Closeable {
     }
 
     private int takeCreationCount() throws IOException {
-        return events == null ? 0 : events.takeCreationCount();
+        if (events == null) {
+            return 0;
+        }
+        int count = events.takeCreationCount();
+        hasLostEvents |= events.takeLostNameEvents();
+        return count;
     }
 
     private static @Nullable PathEvents openEvents(Path path, Consumer<String> messages) {

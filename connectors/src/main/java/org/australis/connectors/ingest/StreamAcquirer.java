@@ -2,9 +2,9 @@ package org.australis.connectors.ingest;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,7 +44,7 @@ final class StreamAcquirer implements ChunkFilter {
 
     private final List<String> acquiredStreams = new ArrayList<>();
 
-    /** The inputs that this one continues: those that have extended its first streams. It has null for an unknown one. */
+    /** The inputs that this one continues: those that have extended its first used streams. It has null for an unknown one. */
     private final Set<@Nullable String> predecessorIds = new HashSet<>();
 
     private boolean hasAcquiredInputStreams;
@@ -83,7 +83,7 @@ final class StreamAcquirer implements ChunkFilter {
     /** Adds the streams that live input covers from its start: {@code selectedStreams}, and those of its earlier runs. */
     void acquireInitialStreams(List<StreamDescription> selectedStreams) throws InterruptedException {
         if (captureRecovery != null) {
-            context.queue().waitForSelections();
+            context.queue().waitForSelections(context.messages());
             acquireStreams(selectedStreams, Timestamps.END);
         }
         addLockableStreams(Stream.concat(selectedStreams.stream(), takeInputStreams()));
@@ -164,10 +164,13 @@ final class StreamAcquirer implements ChunkFilter {
                 .distinct()
                 .toList();
         try {
+            // A pipe that has ended reserves the streams of its later rows too, for as long as it need not wait.
+            if (options.mode() != IngestOptions.Mode.PIPE) {
+                limitReservation(streams);
+            }
             addLockableStreams(streams.stream());
-            if (captureRecovery != null
-                    && !context.locks().isLocked(streams.getFirst().name())) {
-                context.queue().limitToStreams(streams);
+            if (!context.locks().isLocked(streams.getFirst().name())) {
+                limitReservation(streams);
             }
             // A run without any stream may be the owner's successor, so it waits without a timeout.
             boolean hasTimeout = !acquiredStreams.isEmpty() || captureRecovery == null;
@@ -180,6 +183,19 @@ final class StreamAcquirer implements ChunkFilter {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
         }
+    }
+
+    private void limitReservation(List<StreamDescription> streams) {
+        if (captureRecovery != null) {
+            context.queue().limitToStreams(streams);
+        }
+    }
+
+    private void refreshStatuses(List<StreamDescription> streams) throws InterruptedException {
+        target.refreshStatuses(streams, cutOffStream -> {
+            limitReservation(streams);
+            return findSubstituteStatus(cutOffStream);
+        });
     }
 
     private Stream<StreamDescription> takeInputStreams() {
@@ -212,15 +228,15 @@ final class StreamAcquirer implements ChunkFilter {
             context.locks().retainLocks(Set.copyOf(lockedNames));
         }
         recovery.openSpools(lockedNames);
-        target.refreshStatuses(streams, this::findSubstituteStatus);
+        refreshStatuses(streams);
         while (lockedNames.stream().anyMatch(recovery::hasStaleStatus) && remainingRefreshCount-- > 0) {
             Thread.sleep(IngestTarget.RETRY_DELAY);
-            target.refreshStatuses(streams, this::findSubstituteStatus);
+            refreshStatuses(streams);
         }
         List<ResumePoint> points = streams.stream()
                 .map(stream -> recovery.resumeStream(stream, continuity.getInputId()))
                 .toList();
-        if (acquiredStreams.isEmpty()) {
+        if (predecessorIds.isEmpty()) {
             findPredecessors(points);
         }
         for (int index = 0; index < streams.size(); index++) {
@@ -247,14 +263,19 @@ final class StreamAcquirer implements ChunkFilter {
         return isTopic || continuesSpool ? recovery.findStoredStatus(stream, !isTopic) : null;
     }
 
-    /** An input that has extended a stream continues only itself. */
+    /** An input continues only itself if it has extended a stream, or has had earlier rows than the first streams that others have. */
     private void findPredecessors(List<ResumePoint> points) {
-        points.stream()
-                .filter(point -> !point.isUnused())
-                .forEach(point -> predecessorIds.add(point.history().inputId()));
-        String ownId = continuity.getInputId();
-        if (ownId != null && !predecessorIds.add(ownId)) {
-            predecessorIds.retainAll(Collections.singleton(ownId));
+        List<ResumePoint> usedPoints =
+                points.stream().filter(point -> !point.isUnused()).toList();
+        if (usedPoints.isEmpty()) {
+            return;
+        }
+        boolean continuesItself = usedPoints.stream()
+                .anyMatch(point -> continuity.hasExtendedStream(point)
+                        || (!acquiredStreams.isEmpty() && continuity.getEarliestRowTime() < point.boundary()));
+        predecessorIds.add(Objects.requireNonNullElse(continuity.getInputId(), ""));
+        if (!continuesItself) {
+            usedPoints.forEach(point -> predecessorIds.add(point.history().inputId()));
         }
     }
 

@@ -63,7 +63,7 @@ final class MarkerConverter {
     RowChunk convertMarker(TextRecord line) {
         if (isLossReport(line)) {
             String cause = line.text().substring(Input.LOSS_PREFIX.length());
-            return RowChunk.createLoss(new Rejection(input.name(), line.lineNumber(), null, cause, ""));
+            return RowChunk.createLoss(List.of(new Rejection(input.name(), line.lineNumber(), null, cause, "")));
         }
         Matcher argument = ARGUMENT.matcher(line.text());
         try {

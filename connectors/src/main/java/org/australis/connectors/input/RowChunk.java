@@ -69,9 +69,10 @@ public final class RowChunk {
                 null);
     }
 
-    static RowChunk createLoss(Rejection report) {
+    /** {@code rejections} include the report of the loss. */
+    public static RowChunk createLoss(List<Rejection> rejections) {
         return new RowChunk(
-                "", Batch.EMPTY, List.of(), List.of(report), OptionalLong.empty(), true, NO_CONNECTION, false, null);
+                "", Batch.EMPTY, List.of(), rejections, OptionalLong.empty(), true, NO_CONNECTION, false, null);
     }
 
     public static RowChunk createRejected(List<Rejection> rejections) {

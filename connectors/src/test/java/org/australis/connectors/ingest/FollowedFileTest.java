@@ -58,6 +58,52 @@ class FollowedFileTest {
         file.close();
     }
 
+    @Test
+    void aCopyOfTheLastRowsIsABreak() throws Exception {
+        String padding = ("# " + "x".repeat(1000) + "\n").repeat(1100);
+        String lastRows = "2027-01-01,2\n2027-01-01,3\n";
+        for (int value = 2; value <= 3; value++) {
+            appendText(path, "2027-01-01," + value + "\n");
+            assertThat(readValue()).isEqualTo(value);
+        }
+        Files.move(
+                Files.writeString(path.resolveSibling("copy"), "ts,n\n" + padding + lastRows),
+                path,
+                StandardCopyOption.ATOMIC_MOVE);
+        assertThat(reader.pollChunk(Long.MAX_VALUE)).isNull();
+    }
+
+    @Test
+    void aReaderOfTheSuccessorIsNoBreak() throws Exception {
+        try (RotationWatcher watcher = restartWatcher(false)) {
+            synchronized (watcher) {
+                Files.delete(path);
+                try (FileChannel writer =
+                        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+                    writer.write(StandardCharsets.UTF_8.encode(formatFile(2)));
+                    Files.readString(path);
+                    writer.write(StandardCharsets.UTF_8.encode("2027-01-01,3\n"));
+                    assertThat(watcher.hasLaterContent()).isTrue();
+                    assertThat(watcher.mayHaveMissedFile()).isFalse();
+                }
+            }
+        }
+    }
+
+    @Test
+    void otherFilesThatOverflowTheEventQueueAreNoRotation() throws Exception {
+        Files.setLastModifiedTime(path.resolveSibling("."), FileTime.fromMillis(1000));
+        try (RotationWatcher watcher = restartWatcher(false)) {
+            assertThat(watcher.hasLaterContent()).isFalse();
+            synchronized (watcher) {
+                for (int index = 0; index < 10_000; index++) {
+                    Files.writeString(path.resolveSibling("other"), "x");
+                }
+            }
+            assertThat(watcher.hasLaterContent() || watcher.mayHaveMissedFile()).isFalse();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aLinkThatIsCreatedAgainWithItsTargetDoesNotStopTheClock(int linkCount) throws Exception {
