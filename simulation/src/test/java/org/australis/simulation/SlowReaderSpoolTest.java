@@ -5,6 +5,8 @@ import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.australis.client.subscriber.QueryEvent;
@@ -12,6 +14,7 @@ import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Capacities;
+import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
@@ -22,10 +25,29 @@ class SlowReaderSpoolTest {
 
     private QuerySubscription subscription;
     private long rowCount;
+    private FeedState state = FeedState.STABLE;
 
-    /** The record has 30 MB, the reader takes one block of it per 100 ms, and the spool is freed in files of 8 MiB. */
+    /** The state at each stable event. */
+    private final List<FeedState> eventStates = new ArrayList<>();
+
+    /** The spool is freed in files of 8 MiB. */
     @Test
     void slowReaderDoesNotCopyTheUnreadRecordToItsDisk() {
+        assertThat(readRecordSlowly()).isLessThan(12 << 20);
+    }
+
+    @Test
+    void slowReaderIsNotStableWhileItIsFarBehind() {
+        readRecordSlowly();
+
+        // The first max_delay has 30 events.
+        assertThat(eventStates.subList(40, eventStates.size()))
+                .contains(FeedState.CORRECTING)
+                .doesNotContain(FeedState.STABLE);
+    }
+
+    /** Reads one block of a record of 30 MB per 100 ms, and returns the peak size of the reader's files. */
+    private long readRecordSlowly() {
         Capacities capacities = new Capacities(16_384, 256 << 10, 64 << 10, 32 << 20, 4 << 20, 256 << 20);
         ScriptedCluster script = new ScriptedCluster(1, new Topology(3, 2, 1), capacities, "");
         script.createStream(ScriptedCluster.READINGS, 1);
@@ -54,7 +76,10 @@ class SlowReaderSpoolTest {
                     public void onEvent(QueryEvent event) {
                         if (event instanceof QueryEvent.Stable stable) {
                             rowCount += stable.rows().rowCount();
+                            eventStates.add(state);
                             subscription.pause();
+                        } else if (event instanceof QueryEvent.Status status) {
+                            state = status.state();
                         }
                     }
 
@@ -72,6 +97,6 @@ class SlowReaderSpoolTest {
         }
 
         assertThat(rowCount).isEqualTo((long) SECOND_COUNT * ROWS_PER_SECOND);
-        assertThat(peakBytes).isLessThan(12 << 20);
+        return peakBytes;
     }
 }

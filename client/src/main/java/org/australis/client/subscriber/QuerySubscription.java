@@ -381,6 +381,8 @@ public final class QuerySubscription {
             if (receiver != null || !isSpoolFull()) {
                 pollReceiver(selectVersion(versions), feed);
                 pollLaterVersions(versions, now);
+            } else {
+                updateStall();
             }
         } else if (now - lastEventNanos > KEEPALIVE_NANOS) {
             statusTracker.recordStallCause(
@@ -495,13 +497,18 @@ public final class QuerySubscription {
     private void updateStall() {
         FeedReceiver live = findLiveReceiver();
         AdminMethods.QueryDescription description = query;
-        if (description != null && live != null && feed != null) {
-            long frontier = feed.getStableFrontier();
-            statusTracker.recordBacklog(
-                    stallDetector.checkBehind(
-                                    live.isProducerBehind(), live::hasStableBacklog, description.maxDelayNanos())
-                            ? describeOutput(description, MissingInput.Cause.BACKLOG, frontier)
-                            : null);
+        if (description == null || feed == null) {
+            return;
+        }
+        long frontier = feed.getStableFrontier();
+        boolean hasUndeliveredOutput = sequencer != null && sequencer.getStableFrontier() < frontier;
+        boolean isBehind = stallDetector.checkBehind(
+                live != null && live.isProducerBehind(),
+                () -> hasUndeliveredOutput || live == null || !live.hasResponsiveReplica() || live.hasStableBacklog(),
+                description.maxDelayNanos());
+        statusTracker.recordBacklog(
+                isBehind ? describeOutput(description, MissingInput.Cause.BACKLOG, frontier) : null);
+        if (live != null) {
             statusTracker.recordStallCause(stallDetector.updateStallCause(
                     live,
                     description.maxDelayNanos(),
@@ -512,6 +519,8 @@ public final class QuerySubscription {
     private void deliverEvents() {
         EventSequencer current = sequencer;
         boolean hasMore = current != null;
+        // A slow reader pauses at each event, and would otherwise never get a status.
+        boolean wasPaused = paused;
         while (current != null && hasMore && !paused && !closed) {
             try {
                 hasMore = current.deliverNext(!isStartUnconfirmed(), this::deliverStatusChange);
@@ -524,7 +533,7 @@ public final class QuerySubscription {
         }
         if (current != null && current.getStableFrontier() == Timestamps.END) {
             close();
-        } else if (!paused) {
+        } else if (!wasPaused) {
             deliverStatusChange();
         }
     }

@@ -25,6 +25,7 @@ final class StallDetector {
 
     private final Clock clock;
     private final long pollPeriodNanos;
+    private final long creationNanos;
     private long startNanos;
     /** When the replicas last had no output that was due, while no origin is known. */
     private long lastIdleNanos;
@@ -47,15 +48,16 @@ final class StallDetector {
     StallDetector(Clock clock, long pollPeriodNanos) {
         this.clock = clock;
         this.pollPeriodNanos = pollPeriodNanos;
-        startNanos = clock.monotonicNanos();
+        creationNanos = clock.monotonicNanos();
+        startNanos = creationNanos;
         lastIdleNanos = startNanos;
         lastProducerCurrentNanos = startNanos;
     }
 
-    /** Starts the timeout again, because the subscription has not been reading, or turns to other replicas. */
+    /** Starts the timeout of a stall again, because the subscription has not been reading, or turns to other replicas. It stays as far behind. */
     void restartTimeout() {
         startNanos = clock.monotonicNanos();
-        lastIdleNanos = startNanos;
+        lastIdleNanos = Math.max(lastIdleNanos, Math.min(outputEndOriginNanos, deliveredOriginNanos));
         newestOriginNanos = OriginTimeline.NO_ORIGIN;
         outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
         outputEnd = Timestamps.BEGINNING;
@@ -116,7 +118,7 @@ final class StallDetector {
         lastProducerCurrentNanos = isProducerBehind ? lastProducerCurrentNanos : clock.monotonicNanos();
         long overdueNanos = findOverdueNanos(maxDelayNanos);
         if (newestOriginNanos != OriginTimeline.NO_ORIGIN) {
-            return Math.min(outputEndOriginNanos, Math.max(startNanos, deliveredOriginNanos)) < overdueNanos;
+            return Math.min(outputEndOriginNanos, Math.max(creationNanos, deliveredOriginNanos)) < overdueNanos;
         }
         if (lastBacklogNanos < overdueNanos && !hasBacklog.getAsBoolean()) {
             lastIdleNanos = clock.monotonicNanos();
