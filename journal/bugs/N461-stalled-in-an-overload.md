@@ -1,6 +1,6 @@
 # N461: a query that is short of CPU is reported as stalled
 
-Status: open
+Status: fixed in every traced seed. It remains a timeout.
 
 - **Found by** a developer, a model, with the seeds of [C4](C4-overload-exemptions.md) and the stricter check of the status.
 - **Symptom.** In `soak 9 1 --overload`, the subscriber's state is `stalled`, with a fragment named as absent, although every node and link works.
@@ -10,9 +10,13 @@ Status: open
   - `RunningScan.isSilent` subtracts `getNetworkLagNanos`. Seed 4 then no longer names reachable sites, but seeds 4 and 9 still name a fragment.
   - `StallDetector` gives a replica that has reported being busy a silence timeout of half of `max_delay`. Alone, it passes neither seed.
     With both, seed 9 passes, and seed 4 has 2 violations instead of 8.
-- **What remains** after [three changes](../late-tentative-work.md#false-stalls). In `soak 107 1 --overload 70 --triggers COLD_START`, all nodes slow to an eighth at once. The subscriber of an eight-stage query
-  then gets no news for `max_delay` after its last timely output.
-- **Test.** `OverloadSimulationTest` requires the right status in its seeds. `OverloadKnownIssuesTest.reachableQueryIsNotStalledInAColdStart` runs seed 107 and is expected to fail.
+- **Traced cause**, after [three changes](../late-tentative-work.md#false-stalls). The subscriber of an eight-stage query says `stalled` after `max_delay` without output or an announcement of newer input.
+  When all nodes slow down at once, the head announced only once its input led its output by a second, and each stage passed that on at its next poll, up to 250 ms later. It arrived too late.
+- **Fix.** A stage passes an announcement on when it arrives, and announces a lead of 375 ms if `max_delay` is 3 s. The first change alone passed seed 9 at 90%, but not seed 107.
+- **Rejected.** Trusting a responsive replica without a timeout: its report of a real stall can take longer than `max_delay`, as `QueryStatusTest.subscriberReportsAStallByItself` shows.
+- **Cost.** More status messages while a stage is late; about 1% of the WAN traffic in two seeds.
+- **Remaining.** If the announcement itself needs `max_delay` to cross the chain, the subscriber cannot tell the overload from a stall.
+- **Test.** `OverloadSimulationTest` with seed 107 at 70%, and the seeds 7 and 9 at 90%.
 
 **One cause on heads.** A replica reported itself absent while any step of its foremost lane outlasted `max_delay`, including a replay step whose thread of low priority only waited for a core.
 Such steps no longer count. Seed 3 at 150% had the wrong status before that change and not after it, but its schedule changed too.

@@ -131,10 +131,13 @@ final class ReplicaOutput {
     /** Tells the subscribers whether the output may be late although input arrives. */
     void announceLag(StageRun run, long maxDelayNanos) {
         boolean isBehind = run.isOverloaded() || run.getStatus().state() == FeedState.CORRECTING;
-        for (DeliveryGate gate : gates) {
-            gate.getBroadcaster().setBehind(isBehind);
-            gate.getBroadcaster().announceInput(run.findInputOriginNanos(), maxDelayNanos);
-        }
+        gates.forEach(gate -> gate.getBroadcaster().setBehind(isBehind));
+        announceInput(run.findInputOriginNanos(), maxDelayNanos);
+    }
+
+    /** As {@link StageOutput#announceInput}. */
+    void announceInput(long originNanos, long maxDelayNanos) {
+        gates.forEach(gate -> gate.getBroadcaster().announceInput(originNanos, maxDelayNanos));
     }
 
     /** Declares a stall on this fragment itself. */

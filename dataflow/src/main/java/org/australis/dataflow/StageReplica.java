@@ -332,6 +332,11 @@ final class StageReplica {
         }
 
         @Override
+        public void announceInput(long originNanos) {
+            output.announceInput(originNanos, query.getEntry().maxDelayNanos());
+        }
+
+        @Override
         public void setProducerFailure(@Nullable StopReason reason) {
             lifecycle.setProducerFailure(reason);
         }

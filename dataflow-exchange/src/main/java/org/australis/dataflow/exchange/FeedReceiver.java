@@ -43,6 +43,9 @@ public final class FeedReceiver {
         /** Tentative segments have become stable without a change of their rows. */
         void onConfirmation();
 
+        /** {@link #getInputOriginNanos} has advanced. */
+        default void onInputOrigin() {}
+
         /** The local feed cannot be written or read. The receiver has closed itself. */
         void onStorageFailure(RuntimeException error);
     }
@@ -260,7 +263,10 @@ public final class FeedReceiver {
     }
 
     void recordInputOrigin(long originNanos) {
-        inputOriginNanos = Math.max(inputOriginNanos, originNanos);
+        if (originNanos > inputOriginNanos) {
+            inputOriginNanos = originNanos;
+            listener.onInputOrigin();
+        }
     }
 
     /** Returns whether no replica answers, but the first answer of one may still be on its way. */

@@ -29,6 +29,9 @@ public final class LiveBroadcaster {
     /** Input is announced only if it leads the output by more than {@code max_delay} divided by this. */
     public static final int MIN_LEAD_DIVISOR = 8;
 
+    /** The input of a healthy stage leads its output by less than this. */
+    private static final long HEALTHY_LEAD_NANOS = 375 * Timestamps.MILLISECOND;
+
     private static final long HISTORY_BYTES = 512 << 10;
     private static final int CONFIRMATION_BYTES = 96;
 
@@ -225,8 +228,9 @@ public final class LiveBroadcaster {
     public void announceInput(long originNanos, long maxDelayNanos) {
         // The small delays of many stages add up, so a stage whose output is old reports a smaller lead.
         boolean isOutputOld = outputOriginNanos < endpoint.monotonicNanos() - maxDelayNanos / 2;
-        if (originNanos > outputOriginNanos + maxDelayNanos / (isOutputOld ? MIN_LEAD_DIVISOR : 3)
-                && originNanos > inputOriginNanos + maxDelayNanos / MIN_LEAD_DIVISOR) {
+        long minLeadNanos = maxDelayNanos / MIN_LEAD_DIVISOR;
+        long leadNanos = isOutputOld ? minLeadNanos : Math.clamp(HEALTHY_LEAD_NANOS, minLeadNanos, maxDelayNanos / 3);
+        if (originNanos > outputOriginNanos + leadNanos && originNanos > inputOriginNanos + minLeadNanos) {
             inputOriginNanos = originNanos;
             scheduleStatus();
         }

@@ -354,6 +354,12 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         union.onLiveSpan(StreamSets.EMPTY, from, to, originNanos);
     }
 
+    /** If each stage waited for its next poll, the subscriber of a long chain would time out before the announcement arrives. */
+    @Override
+    public void onInputOrigin() {
+        output.announceInput(findInputOriginNanos());
+    }
+
     @Override
     public void onChange() {
         union.onChange();

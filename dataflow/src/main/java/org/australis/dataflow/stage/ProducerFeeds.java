@@ -32,6 +32,9 @@ public final class ProducerFeeds {
         /** A producer has pushed a span whose input was sent at {@code originNanos}. A gap may precede it. */
         void onLiveSpan(long from, long to, long originNanos);
 
+        /** {@link #findInputOriginNanos} may have advanced. */
+        void onInputOrigin();
+
         void onChange();
 
         /** The spool cannot be written or read. */
@@ -53,6 +56,11 @@ public final class ProducerFeeds {
         @Override
         public void onConfirmation() {
             listener.onChange();
+        }
+
+        @Override
+        public void onInputOrigin() {
+            listener.onInputOrigin();
         }
 
         @Override

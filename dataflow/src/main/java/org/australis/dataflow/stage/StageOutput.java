@@ -37,6 +37,9 @@ public interface StageOutput {
 
     boolean isStalled();
 
+    /** Declares that input that was sent at {@code originNanos} has reached this stage or an earlier one. */
+    void announceInput(long originNanos);
+
     /** Declares why all replicas of a producing stage have stopped, once the stable lane has read all of their output, or else null. */
     void setProducerFailure(@Nullable StopReason reason);
 

@@ -251,6 +251,9 @@ final class HeadFixture implements StageOutput {
     }
 
     @Override
+    public void announceInput(long originNanos) {}
+
+    @Override
     public void setProducerFailure(@Nullable StopReason reason) {}
 
     @Override
