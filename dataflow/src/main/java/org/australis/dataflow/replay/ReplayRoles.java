@@ -2,9 +2,12 @@ package org.australis.dataflow.replay;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -35,12 +38,16 @@ public final class ReplayRoles {
 
     private final Endpoint endpoint;
     private final Map<FragmentId, Replica> replicas = new LinkedHashMap<>();
+
+    /** The reports that nodes with smaller names have requested since the last {@link #sendReports}, by node. */
+    private final Map<String, Set<FragmentId>> answeredFragments = new HashMap<>();
+
     private Scheduler.@Nullable Timer timer;
     private long nextIntermediateCopyNanos = Long.MIN_VALUE;
 
     ReplayRoles(Endpoint endpoint) {
         this.endpoint = endpoint;
-        endpoint.rpc().register(EXCHANGE_REPORTS, request -> CompletableFuture.completedFuture(acceptReports(request)));
+        endpoint.rpc().register(EXCHANGE_REPORTS, request -> CompletableFuture.completedFuture(answerReports(request)));
     }
 
     /**
@@ -85,6 +92,10 @@ public final class ReplayRoles {
             }
         }
         reportsByNode.remove(endpoint.name());
+        reportsByNode.forEach((node, reports) -> reports.removeIf(
+                report -> answeredFragments.getOrDefault(node, Set.of()).contains(report.fragment())));
+        reportsByNode.values().removeIf(List::isEmpty);
+        answeredFragments.clear();
         reportsByNode.forEach((node, reports) -> Futures.addCallbacks(
                 endpoint.rpc()
                         .call(
@@ -95,6 +106,18 @@ public final class ReplayRoles {
                 this::acceptReports,
                 error -> LOG.debug("Cannot exchange replay reports with {}: {}", node, error.getMessage())));
         admitCopies();
+    }
+
+    /** One call informs both nodes, so the node with the larger name does not repeat it. */
+    private Reports answerReports(Reports request) {
+        Reports response = acceptReports(request);
+        if (request.node().compareTo(endpoint.name()) < 0) {
+            response.reports()
+                    .forEach(report -> answeredFragments
+                            .computeIfAbsent(request.node(), _ -> new HashSet<>())
+                            .add(report.fragment()));
+        }
+        return response;
     }
 
     /** Returns the reports of the local replicas of the same fragments. */
