@@ -1,12 +1,25 @@
 # N460: an overload computes a span more often than its budget allows
 
-Status: open
+Status: fixed in every traced seed. No rule bounds the count in general.
 
 - **Found by** a developer, a model, with the consecutive seeds of [C4](C4-overload-exemptions.md).
-- **Symptom.** In `soak 4 1 --overload`, a replica computes one span 4 times, against 3. The output is right.
-- **Cause.** In the traced seeds, a late stage of a chain revised a span twice, or a scan recomputed it three times. [K10](K10-mixed-lineages.md) allows a
-  repeated revision in an overload if the newest rows would otherwise be withheld, which is the likely reason for the former.
-- **Fix.** Not attempted. Since the [absent spans are exact](K12-vanishing-tentative-rows.md#exact-spans), the seeds 1, 7 and 51 are within the budget.
-- **What remains** after [fewer trees](../late-tentative-work.md). In `soak 101 1 --overload 70 --triggers PAUSE`, and seed 110, a stage runs the trees of both heads for their first steps, because its own
-  is not viable while it awaits the root. A trailing lane or a requested tree is then the fourth computation. An own tree that awaits its root could keep the other on standby; that was not tried.
-- **Test.** `OverloadSimulationTest` requires the budget of its seeds. `OverloadKnownIssuesTest.spanComputationsStayWithinTheirBudgetAfterAPause` runs seed 101 and is expected to fail.
+- **Symptom.** A replica computes one span 4 or 5 times, against 3, as in `soak --overload 70` with the seeds 1, 101 and 110 (`PAUSE`) and 107 (`COLD_START`). The output is right.
+  Each change of the schedule moved some seeds across the budget. [Fewer trees](../late-tentative-work.md) had narrowed it before.
+
+| Cause, from a log of every step | Fix |
+|---|---|
+| One fault starts the trees of both heads. A stage ran the other head's if that arrived first. | A new tree of another head is a standby for up to a tenth of `max_delay` while the own chain's sender has its head's route but no tree yet. Standbys are selected when an offer arrives, not at the next update. |
+| A head's replica offered its own tree as not viable until its own offer had come back to it. Each later stage then ran both. | That tree is viable from its start. |
+| A consumer of several partitions asked for all trees if any replica of them had no route. After a pause all lack one for a moment. | It asks only if no chain has its route at all usable producers, and that has lasted a tenth of `max_delay`. |
+| A source whose input is late now and then left up to three trailing lanes within a few seconds. They resumed together, each over the same input. | The oldest trailing lane begins its step first. Another waits, and drops a step that has not started, while a lane up to 5 s behind it with all of its input has a step. |
+
+- **Failed attempts.** Each fix by itself passed some of the four seeds, which failed again after unrelated commits. Yielding without dropping a waiting step left seed 107 at 4, and so did a distance of 1.9 s.
+- **Cost.** If failures have broken both chains, tentative output can begin up to 0.6 s later.
+- **Remaining.** Input that returns in several parts still causes a revision for each. A tree also revises spans that the result has already made stable, since its head ends no lane by that frontier.
+  `ChunkRunner` reports the warm-up of a later stage as output, unlike a head, so the count of staged queries is stricter than docs/simulation.md says. That was left as it is.
+- **Test.** `OverloadSimulationTest` with the seeds 1, 101 and 107.
+
+## WAN traffic of seed 2
+
+`2, 70, DISK_STALL` was at 1.30 to 1.33 times the healthy traffic, against 1.3, with or without these changes. Replay reports were an eighth of the healthy traffic: two nodes called each other
+four times a second, although one call informs both. The node with the larger name now omits a report that its peer has just requested.

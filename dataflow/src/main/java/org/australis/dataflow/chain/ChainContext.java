@@ -34,14 +34,17 @@ record ChainContext(
 
     /** Returns the index of the head of {@code route} among the replicas of its fragment. */
     int findChain(Route route) {
-        return query.getReplicas(
-                        route.headFragment().stage(), route.headFragment().partition())
-                .indexOf(route.headNode());
+        return findChain(route.headFragment(), route.headNode());
+    }
+
+    /** Returns the index of {@code node} among the replicas of {@code replicatedFragment}. */
+    int findChain(PlanFragment replicatedFragment, String node) {
+        return query.getReplicas(replicatedFragment.stage(), replicatedFragment.partition())
+                .indexOf(node);
     }
 
     boolean isOwnChain(Route route) {
-        return findChain(route)
-                == query.getReplicas(fragment.stage(), fragment.partition()).indexOf(endpoint.name());
+        return findChain(route) == findChain(fragment, endpoint.name());
     }
 
     /** Returns whether a tree with an empty root lacks input that affects its output. */

@@ -18,7 +18,7 @@ final class ChainInputs {
      * @param timeliness the worst among the best replicas of each producer
      * @param routes the one with the fewest omissions from each head that reaches this replica
      * @param viableTreeIds the trees whose events arrive from all of their senders
-     * @param hasDividedProducers whether there are several producers, whose usable replicas may belong to different chains
+     * @param hasDividedProducers whether several producers have routes, but no chain has its own route at all of them
      */
     record Summary(
             Timeliness timeliness,
@@ -94,10 +94,7 @@ final class ChainInputs {
                             .toList(),
                     trees.stream().map(LaneTree::id).collect(Collectors.toSet()),
                     trees.stream().filter(this::isViable).map(LaneTree::id).collect(Collectors.toSet()),
-                    producers.size() > 1
-                            && producers.stream()
-                                    .flatMap(this::streamOffers)
-                                    .anyMatch(offer -> offer.routes().isEmpty()));
+                    hasDividedProducers());
         }
         return summary;
     }
@@ -110,6 +107,38 @@ final class ChainInputs {
                 : producers.stream()
                         .filter(producer -> !route.omittedFragments().contains(producer))
                         .toList();
+    }
+
+    /** Returns whether a sender in this replica's chain has the route of that chain's head, but not yet its tree. */
+    boolean mayReceiveOwnTree() {
+        return receivers.stream()
+                .anyMatch(receiver -> streamOwnRoutes(receiver).anyMatch(context::isOwnChain)
+                        && receiver.getOffer().trees().stream()
+                                .noneMatch(tree -> tree.hasStableRoot() && context.isOwnChain(tree.route())));
+    }
+
+    private boolean hasDividedProducers() {
+        List<PlanFragment> usableProducers = producers.stream()
+                .filter(producer -> streamRoutes(producer).findAny().isPresent())
+                .toList();
+        return usableProducers.size() > 1
+                && producers.stream()
+                        .flatMap(this::streamOffers)
+                        .anyMatch(offer -> offer.routes().isEmpty())
+                && streamOwnRoutes(usableProducers.getFirst())
+                        .noneMatch(route -> usableProducers.stream()
+                                .allMatch(producer -> streamOwnRoutes(producer).anyMatch(route::hasSameHead)));
+    }
+
+    private Stream<Route> streamOwnRoutes(PlanFragment producer) {
+        return receiversByFragment.getOrDefault(producer, List.of()).stream().flatMap(this::streamOwnRoutes);
+    }
+
+    /** Returns the routes that the sender of {@code receiver} offers from the first head of the sender's own chain. */
+    private Stream<Route> streamOwnRoutes(LaneReceiver receiver) {
+        int chain = context.findChain(receiver.getProducer(), receiver.getNode());
+        return receiver.getOffer().routes().stream()
+                .filter(route -> route.headFragment().equals(PlanFragment.FIRST) && context.findChain(route) == chain);
     }
 
     private Timeliness findTimeliness(PlanFragment producer) {

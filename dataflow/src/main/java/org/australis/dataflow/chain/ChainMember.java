@@ -32,6 +32,7 @@ public final class ChainMember {
     private final WakeupTimer offerTimer;
     private final DemandRule demandRule;
     private final EarlyRequestRule earlyRequestRule;
+    private final Stopwatch producerDivision;
 
     /** Null except in the last stage. */
     private final @Nullable HeldOutput result;
@@ -64,6 +65,7 @@ public final class ChainMember {
         head = new HeadRole(context, replica, headSender);
         result = context.isLastStage() ? new HeldOutput(context) : null;
         earlyRequestRule = new EarlyRequestRule(context);
+        producerDivision = new Stopwatch(context);
         offerTimer = new WakeupTimer(context.endpoint().environment(), this::requestUpdate);
         demandRule = new DemandRule(
                 context,
@@ -252,7 +254,8 @@ public final class ChainMember {
         LaneMessage.Demand newDemand = result == null
                 ? earlyRequestRule.computeDemand(consumerDemand, inputs.getSummary())
                 : demandRule.computeDemand(stageOffer, viableTrees, lateTrees, stableFrontier);
-        if (inputs.getSummary().hasDividedProducers()) {
+        // After a fault, the routes of the producers return one by one.
+        if (producerDivision.checkDuration(inputs.getSummary().hasDividedProducers(), context.getSlackNanos())) {
             newDemand = newDemand.addDemand(LaneMessage.Demand.ALL_TREES);
         }
 
@@ -287,7 +290,9 @@ public final class ChainMember {
                                 && follower.getTree().hasActiveHead(routes)
                                 && follower.isViable());
         for (TreeFollower follower : followers.values()) {
-            follower.setStandby(hasOwnTree
+            // One fault starts the trees of all heads, and either can arrive first.
+            boolean awaitsOwnTree = !needsAllTrees && follower.isNew() && inputs.mayReceiveOwnTree();
+            follower.setStandby((hasOwnTree || awaitsOwnTree)
                     && follower.getTree().hasStableRoot()
                     && !context.isOwnChain(follower.getTree().route()));
         }
@@ -331,6 +336,8 @@ public final class ChainMember {
         public void onOffer(List<LaneTree> trees) {
             addFollowers(trees);
             inputs.invalidateSummary();
+            // The first events of a tree arrive before the next update of the offers.
+            selectStandbys(inputs.getSummary().routes(), stageSender.getDemand().needsAllTrees());
             invalidateOffers();
         }
 

@@ -7,26 +7,15 @@ import org.australis.core.time.Timestamps;
 
 /** Decides which trees a replica of the last stage uses, and when it requests another. */
 final class DemandRule {
-    /** Measures for how long a condition has held. */
-    private final class Stopwatch {
-        private long startNanos = Long.MAX_VALUE;
-
-        boolean checkDuration(boolean holds, long minNanos) {
-            long now = context.getNowNanos();
-            startNanos = holds ? Math.min(startNanos, now) : Long.MAX_VALUE;
-            return now - minNanos > startNanos;
-        }
-    }
-
     private final ChainContext context;
     private final ToLongFunction<LaneTree> frontierGetter;
     private final long periodNanos;
     private final boolean hasLongLookback;
     private final SlowdownDetector slowdown;
-    private final Stopwatch blockage = new Stopwatch();
-    private final Stopwatch candidateAge = new Stopwatch();
-    private final Stopwatch routeAge = new Stopwatch();
-    private final Stopwatch missingHistory = new Stopwatch();
+    private final Stopwatch blockage;
+    private final Stopwatch candidateAge;
+    private final Stopwatch routeAge;
+    private final Stopwatch missingHistory;
 
     /** Whether it has needed a tree with a stable root since it was last current. */
     private boolean hasLackedHistory;
@@ -42,6 +31,10 @@ final class DemandRule {
         this.context = context;
         periodNanos = context.endpoint().timeouts().sessionTimeoutNanos();
         slowdown = new SlowdownDetector(periodNanos);
+        blockage = new Stopwatch(context);
+        candidateAge = new Stopwatch(context);
+        routeAge = new Stopwatch(context);
+        missingHistory = new Stopwatch(context);
         hasLongLookback = context.hasLongLookback();
     }
 

@@ -42,6 +42,10 @@ final class LaneReceiver implements SessionHandler {
         codec = new LaneCodec(session);
     }
 
+    PlanFragment getProducer() {
+        return producer;
+    }
+
     String getNode() {
         return session.getPeerName();
     }

@@ -70,12 +70,23 @@ final class TreeFollower {
         return state == State.ENDED;
     }
 
+    /** Returns whether the tree was first offered less than the slack ago. */
+    boolean isNew() {
+        return context.getNowNanos() - creationNanos < context.getSlackNanos();
+    }
+
     /** Returns whether the tree advances on every stage up to this one. */
     boolean isViable() {
         return !hasEnded()
                 && !isStandby
-                && (state != State.AWAITING_ROOT || context.getNowNanos() - creationNanos < context.getSlackNanos())
-                && inputs.getSummary().viableTreeIds().contains(tree.id());
+                && (state != State.AWAITING_ROOT || isNew())
+                && (inputs.getSummary().viableTreeIds().contains(tree.id()) || (isNew() && isLocalTree()));
+    }
+
+    /** The offer of such a tree arrives only after this replica has begun to follow it. */
+    private boolean isLocalTree() {
+        return tree.route().headFragment().equals(context.fragment())
+                && tree.route().headNode().equals(context.endpoint().name());
     }
 
     /** A standby gets and applies no event. It can continue while the senders' logs have its next one. */

@@ -143,7 +143,7 @@ final class LaneDriver implements StepExecutor.Listener {
             }
             boolean isFullUpdate = policy.tryBeginFullUpdate();
             while (!isClosed) {
-                for (Lane lane : lanes.getLanes().reversed()) {
+                for (Lane lane : policy.listLanesInTurn()) {
                     if (isFullUpdate || policy.needsPromptUpdate(lane)) {
                         advanceLane(lane);
                     }
@@ -287,8 +287,9 @@ final class LaneDriver implements StepExecutor.Listener {
         if (mustYield
                 && lane.getState() == Lane.State.RUNNABLE
                 && !state.isStepStarted()
-                && clock.monotonicNanos() - lane.getLastStepNanos() > LaneSet.HORIZON / 3) {
-            // A waiting step keeps its rows in the heap once the buffer has evicted them.
+                // A waiting step keeps its rows in the heap once the buffer has evicted them.
+                && (clock.monotonicNanos() - lane.getLastStepNanos() > LaneSet.HORIZON / 3
+                        || policy.isAboutToBeReplaced(lane))) {
             state.endStep();
         }
         if (lane.getState() == Lane.State.FETCHING || (lane.getState() == Lane.State.BLOCKED && !mustYield)) {

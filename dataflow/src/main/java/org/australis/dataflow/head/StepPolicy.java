@@ -1,5 +1,8 @@
 package org.australis.dataflow.head;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.TimeGrid;
@@ -15,6 +18,9 @@ final class StepPolicy {
 
     /** Tentative output is confirmed one lookback after healing. Up to this lookback, that ends a correction soon enough. */
     private static final long MAX_AWAITED_LOOKBACK = 8 * LaneSet.HORIZON;
+
+    /** A trailing lane waits for another that is at most this far behind. */
+    private static final long MAX_AWAITED_DISTANCE = LaneSet.HORIZON / 3;
 
     private final Clock clock;
     private final LaneSet lanes;
@@ -78,8 +84,8 @@ final class StepPolicy {
     }
 
     /**
-     * Returns whether a tentative lane must leave its processing time to another. A trailing lane yields to a late foremost one, and
-     * leaves committed backlog to the stable lane. All yield to a stable lane that would otherwise never reach them.
+     * Returns whether a tentative lane must leave its processing time to another. A trailing lane yields to a late foremost one and to
+     * one that is about to replace it, and leaves committed backlog to the stable lane. All yield to a stable lane that would otherwise never reach them.
      */
     boolean mustYield(Lane lane, long committedFrontier) {
         if (lane.equals(lanes.getStableLane())) {
@@ -89,8 +95,34 @@ final class StepPolicy {
                 || (!lane.equals(lanes.getForemostLane())
                         && (isForemostLaneStarved()
                                 || lanes.hasOverdueInput(lanes.getForemostLane())
+                                || isAboutToBeReplaced(lane)
                                 || (lane.getCursor() < committedFrontier
                                         && findPriority(lane).isBacklog())));
+    }
+
+    /** Returns the lanes in the order in which they may begin a step: the foremost, the trailing ones from the oldest, and the stable one. */
+    List<Lane> listLanesInTurn() {
+        List<Lane> allLanes = lanes.getLanes();
+        if (allLanes.size() == 1) {
+            return allLanes;
+        }
+        List<Lane> order = new ArrayList<>(allLanes);
+        Collections.swap(order, 0, order.size() - 1);
+        return order;
+    }
+
+    /** Returns whether {@code lane} trails, and a tentative lane just behind it has the rows of a step and would repeat its output. */
+    boolean isAboutToBeReplaced(Lane lane) {
+        return !lane.equals(lanes.getForemostLane())
+                && lanes.getLanes().stream()
+                        .skip(1)
+                        .takeWhile(other -> !other.equals(lane))
+                        .anyMatch(other -> !other.isBetweenSteps()
+                                && Timestamps.add(other.getCursor(), MAX_AWAITED_DISTANCE) >= lane.getFrontier()
+                                && !other.hasSkippedInput()
+                                && other.hasAllInputOf(lane)
+                                && (!findPriority(other).isBacklog()
+                                        || findPriority(lane).isBacklog()));
     }
 
     /** Returns whether this update examines the waiting lanes too. Doing so at every tick would saturate the event loop. */

@@ -3,7 +3,6 @@ package org.australis.simulation.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -15,18 +14,6 @@ class OverloadKnownIssuesTest {
     @ExpectedToFail(value = "N842", withExceptions = AssertionError.class)
     void wanTrafficStaysWithinItsBudgetInACpuShortage() {
         assertCheckPasses(118, Trigger.SLOW_CPU, Budget.LIVE_WAN);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N460", withExceptions = AssertionError.class)
-    void spanComputationsStayWithinTheirBudgetAfterAPause() {
-        assertCheckPasses(101, Trigger.PAUSE, Budget.SPAN_COMPUTATIONS);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N461", withExceptions = AssertionError.class)
-    void reachableQueryIsNotStalledInAColdStart() {
-        assertCheckPasses(107, Trigger.COLD_START, Severity.WRONG_STATUS);
     }
 
     /** Throws an {@link AssertionError} only if {@code check} is the only failure of {@code seed}. */

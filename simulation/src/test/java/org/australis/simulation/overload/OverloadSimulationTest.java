@@ -38,6 +38,8 @@ class OverloadSimulationTest {
         "9, 70, SLOW_CPU",
         "11, 70, DISK_STALL",
         "53, 70, RESTART",
+        "101, 70, PAUSE",
+        "107, 70, COLD_START",
         "6, 90, SPLIT",
         "7, 90, COLD_START",
         "8, 90, RESTART",
