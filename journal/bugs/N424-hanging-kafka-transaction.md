@@ -1,6 +1,6 @@
 # N424: `publish` waited forever behind a hanging transaction
 
-Status: fixed
+Status: fixed; a tester then found [N2364](N2364-two-publishers-deadlock.md) and [N2365](N2365-restart-forgets-ranges.md)
 
 A model saw 1 of about 60 publishers hang in `StateTopic.loadState`. It was reproduced with 30 transactional producers and one broker of Kafka 4.4.0 that was paused for 65 s and then killed.
 

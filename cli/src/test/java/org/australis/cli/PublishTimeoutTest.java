@@ -313,6 +313,44 @@ class PublishTimeoutTest extends SingleNodeFixture {
         assertThat(readFirstValues("committed")).hasSize(2).doesNotHaveDuplicates();
     }
 
+    /** The two cases share one restart of the broker. */
+    @Test
+    void aRepairNeedsNeitherTheRunThatCommittedNorAReadableOutput() throws Exception {
+        for (String name : List.of("restarted", "blocked")) {
+            createTable(name, 1);
+            broker.createTopic(name, 1);
+        }
+        runCommand("ingest", "restarted", writeFile("1,1,10"), "--until", formatTime(2))
+                .assertSuccess();
+        try (CommandProcess _ = startCommand(createPublishCommand("restarted"))) {
+            assertThat(readFirstValues("restarted")).hasSize(1);
+            waitForState("restarted", TransactionState.COMPLETE_COMMIT);
+        }
+        runCommand("ingest", "restarted", writeFile(), "--close").assertSuccess();
+        runCommand(createPublishCommand("restarted")).assertSuccess();
+        try (KafkaProducer<String, String> blocker =
+                broker.createProducer(Map.of("transactional.id", "blocker", "transaction.timeout.ms", "600000"))) {
+            blocker.initTransactions();
+            blocker.beginTransaction();
+            blocker.send(new ProducerRecord<>("blocked", "open record")).get();
+            runCommand("ingest", "blocked", writeFile("1,1,10"), "--close").assertSuccess();
+            runCommand(createPublishCommand("blocked")).assertSuccess();
+            waitForState("blocked", TransactionState.COMPLETE_COMMIT);
+            truncateLogs(Map.of("restarted", ALL_BUT_LAST_BATCH, "blocked.australis-state", ALL_BUT_LAST_BATCH));
+
+            for (String name : List.of("restarted", "blocked")) {
+                assertThat(runCommand(createPublishCommand(name))
+                                .assertSuccess()
+                                .errors())
+                        .contains("replaced it with a copy", "published 0 records");
+            }
+            blocker.abortTransaction();
+        }
+
+        assertThat(readFirstValues("restarted")).hasSize(1);
+        assertThat(readFirstValues("blocked")).hasSize(1);
+    }
+
     private static Object[] createPublishCommand(String name) {
         return new Object[] {
             "publish",

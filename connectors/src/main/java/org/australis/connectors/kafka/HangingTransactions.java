@@ -22,6 +22,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and aborts a transaction that its coordinator has completed, but whose marker a partition lacks, as after a broker's
@@ -42,14 +43,28 @@ final class HangingTransactions implements AutoCloseable {
         transactionalId = output.transactionalId();
     }
 
+    /** Returns the last transaction if it has committed. Call it before {@code initTransactions}, at which the coordinator forgets it. */
+    @Nullable
+    TransactionDescription findLastCommit() throws InterruptedException {
+        try {
+            TransactionDescription last = describeTransaction();
+            return last.state() == TransactionState.COMPLETE_COMMIT ? last : null;
+        } catch (KafkaException exception) {
+            if (exception.getCause() instanceof TimeoutException timeout) {
+                throw timeout;
+            }
+            // The id is new, or initTransactions reports the same error.
+            return null;
+        }
+    }
+
     /**
      * Returns the hanging transactions of earlier producers. Each had its outcome before this call, so a state that is read
      * afterwards reflects it. Call it after {@code initTransactions}, and before any transaction.
      */
     Map<TopicPartition, ProducerState> findTransactions(List<TopicPartition> partitions) throws InterruptedException {
         try {
-            TransactionDescription current =
-                    await(admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+            TransactionDescription current = describeTransaction();
             Map<TopicPartition, Long> stableEnds = fetchEndOffsets(partitions, IsolationLevel.READ_COMMITTED);
             Map<TopicPartition, Long> ends = fetchEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED);
             // Describing producers needs a further permission, so it is left for a partition with an open transaction.
@@ -128,8 +143,12 @@ final class HangingTransactions implements AutoCloseable {
         admin.close(Duration.ZERO);
     }
 
-    private Map<TopicPartition, Long> fetchEndOffsets(
-            Collection<TopicPartition> partitions, IsolationLevel isolationLevel) throws InterruptedException {
+    private TransactionDescription describeTransaction() throws InterruptedException {
+        return await(admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+    }
+
+    Map<TopicPartition, Long> fetchEndOffsets(Collection<TopicPartition> partitions, IsolationLevel isolationLevel)
+            throws InterruptedException {
         Map<TopicPartition, OffsetSpec> request =
                 partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
         return await(admin.listOffsets(request, new ListOffsetsOptions(isolationLevel))

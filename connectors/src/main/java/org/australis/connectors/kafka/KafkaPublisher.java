@@ -72,26 +72,8 @@ public final class KafkaPublisher {
 
     private void publishWithRetries() throws InterruptedException {
         while (true) {
-            try (TransactionWriter writer = new TransactionWriter(output.settings(), output.transactionalId());
-                    HangingTransactions transactions = new HangingTransactions(output)) {
-                hasConnected = true;
-                Connection connection = new Connection(writer, transactions);
-                List<byte[]> state;
-                try (TransactionRepairer repairer =
-                        new TransactionRepairer(output, stateTopic, transactions, messages)) {
-                    state = repairer.loadRepairedState();
-                }
-                EventEncoder encoder = createEncoder(state);
-                // An earlier --from corrects the stored one while nothing is published. A later one would skip rows.
-                if (state.isEmpty()
-                        || (stateTopic.isInitial()
-                                && output.from() != Timestamps.BEGINNING
-                                && output.from() < encoder.getResumeTime())) {
-                    publishFromStart(connection, state.isEmpty() ? new byte[0] : state.getFirst());
-                } else {
-                    publishUntilDrop(connection, encoder);
-                }
-                transactions.waitForMarkers(writer.getLastRanges());
+            try (HangingTransactions transactions = new HangingTransactions(output)) {
+                publishUntilEnd(transactions);
                 messages.accept("the output has ended; published " + committedRecordCount + " records");
                 return;
             } catch (KafkaException exception) {
@@ -103,6 +85,31 @@ public final class KafkaPublisher {
                 transactionNanos = null;
             }
             Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private void publishUntilEnd(HangingTransactions transactions) throws InterruptedException {
+        TransactionDescription lastCommit = transactions.findLastCommit();
+        try (TransactionWriter writer = new TransactionWriter(output.settings(), output.transactionalId())) {
+            hasConnected = true;
+            Connection connection = new Connection(writer, transactions);
+            List<byte[]> state;
+            try (TransactionRepairer repairer =
+                    new TransactionRepairer(output, stateTopic, transactions, lastCommit, messages)) {
+                state = repairer.loadRepairedState();
+                writer.adoptRanges(repairer.fetchStoredRanges());
+            }
+            EventEncoder encoder = createEncoder(state);
+            // An earlier --from corrects the stored one while nothing is published. A later one would skip rows.
+            if (state.isEmpty()
+                    || (stateTopic.isInitial()
+                            && output.from() != Timestamps.BEGINNING
+                            && output.from() < encoder.getResumeTime())) {
+                publishFromStart(connection, state.isEmpty() ? new byte[0] : state.getFirst());
+            } else {
+                publishUntilDrop(connection, encoder);
+            }
+            transactions.waitForMarkers(writer.getLastRanges());
         }
     }
 

@@ -3,7 +3,6 @@ package org.australis.connectors.kafka;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -34,12 +32,12 @@ final class StateTopic {
     /** In Base64, a part fits Kafka's default limit of 1 MiB per record. */
     private static final int PART_BYTES = 512 << 10;
 
-    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-
     private final KafkaOutput output;
     private final TopicPartition partition;
     private final Consumer<String> messages;
     private final List<StoredState> lastEntry = new ArrayList<>();
+    private final List<ByteArrayOutputStream> entries = new ArrayList<>();
+    private OffsetRange lastEntryRange = new OffsetRange(0, 0, 0);
     private long firstId;
 
     /**
@@ -90,21 +88,33 @@ final class StateTopic {
         partition = new TopicPartition(output.stateTopic(), 0);
     }
 
-    /** Returns the committed entries before {@code endOffset}, from the last snapshot on. An empty initial entry stands for no state. */
-    List<byte[]> loadState(KafkaConsumer<byte[], byte[]> consumer, long endOffset) {
+    void resetState() {
+        entries.clear();
         lastEntry.clear();
-        List<ByteArrayOutputStream> entries = new ArrayList<>();
-        consumer.assign(List.of(partition));
-        consumer.seekToBeginning(List.of(partition));
-        while (consumer.position(partition) < endOffset) {
-            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-                if (isOwnRecord(record)) {
-                    addPart(decodePart(record), entries);
-                }
-            }
+    }
+
+    /** Applies the next committed record of the topic. */
+    void loadRecord(ConsumerRecord<byte[], byte[]> record) {
+        if (isOwnRecord(record)) {
+            StoredState stored = decodePart(record);
+            addPart(stored);
+            lastEntryRange = new OffsetRange(
+                    record.partition(),
+                    stored.part() == 0 ? record.offset() : lastEntryRange.firstOffset(),
+                    record.offset());
         }
-        entries.removeIf(entry -> entry.size() == 0 && isInitial());
-        return entries.stream().map(ByteArrayOutputStream::toByteArray).toList();
+    }
+
+    /** Returns the loaded entries from the last snapshot on. An empty initial entry stands for no state. */
+    List<byte[]> listEntries() {
+        return entries.stream()
+                .filter(entry -> entry.size() > 0 || !isInitial())
+                .map(ByteArrayOutputStream::toByteArray)
+                .toList();
+    }
+
+    OffsetRange getLastEntryRange() {
+        return lastEntryRange;
     }
 
     TopicPartition getPartition() {
@@ -179,7 +189,7 @@ final class StateTopic {
      * An entry replaces those from its index on: all of them if it is a snapshot, and its original if it is a copy. Parts and
      * updates of earlier snapshots remain in the topic until their key is reused, but they all precede the last snapshot.
      */
-    private void addPart(StoredState stored, List<ByteArrayOutputStream> entries) {
+    private void addPart(StoredState stored) {
         if (stored.part() == 0) {
             entries.subList(Math.min(stored.index(), entries.size()), entries.size())
                     .clear();

@@ -2,13 +2,17 @@ package org.australis.connectors.kafka;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -28,20 +32,29 @@ final class TransactionRepairer implements AutoCloseable {
     private final StateTopic stateTopic;
     private final HangingTransactions transactions;
     private final Consumer<String> messages;
+    private final @Nullable TransactionDescription lastCommit;
+    private List<TopicPartition> outputPartitions = List.of();
     private @Nullable TransactionWriter copyWriter;
 
+    /** {@code lastCommit} is the result of {@link HangingTransactions#findLastCommit}. */
     TransactionRepairer(
-            KafkaOutput output, StateTopic stateTopic, HangingTransactions transactions, Consumer<String> messages) {
+            KafkaOutput output,
+            StateTopic stateTopic,
+            HangingTransactions transactions,
+            @Nullable TransactionDescription lastCommit,
+            Consumer<String> messages) {
+        this.lastCommit = lastCommit;
         this.output = output;
         this.stateTopic = stateTopic;
         this.transactions = transactions;
         this.messages = messages;
     }
 
-    /** Returns the result of {@link StateTopic#loadState} once no transaction hangs. */
+    /** Returns the result of {@link StateTopic#listEntries} once no transaction hangs. */
     List<byte[]> loadRepairedState() throws InterruptedException {
         try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
-            List<TopicPartition> partitions = new ArrayList<>(TopicConsumer.listPartitions(consumer, output.topic()));
+            outputPartitions = TopicConsumer.listPartitions(consumer, output.topic());
+            List<TopicPartition> partitions = new ArrayList<>(outputPartitions);
             partitions.add(stateTopic.getPartition());
             stateTopic.prepareTopic();
             while (true) {
@@ -51,16 +64,42 @@ final class TransactionRepairer implements AutoCloseable {
                     repairState(consumer, hangingState, hanging);
                     continue;
                 }
-                List<byte[]> state =
-                        stateTopic.loadState(consumer, transactions.fetchHighWatermark(stateTopic.getPartition()));
+                TopicPartition statePartition = stateTopic.getPartition();
+                consumer.assign(List.of(statePartition));
+                consumer.seekToBeginning(List.of(statePartition));
+                stateTopic.resetState();
+                visitRecords(
+                        consumer,
+                        statePartition,
+                        transactions.fetchHighWatermark(statePartition),
+                        stateTopic::loadRecord);
                 if (hanging.isEmpty()) {
-                    return state;
+                    return stateTopic.listEntries();
                 }
                 Map.Entry<TopicPartition, ProducerState> first =
                         hanging.entrySet().iterator().next();
                 repairOutput(first.getKey(), first.getValue());
             }
         }
+    }
+
+    /** Returns the offsets of the loaded state and its output, without those that a recreated output topic lacks. */
+    Map<TopicPartition, List<OffsetRange>> fetchStoredRanges() throws InterruptedException {
+        Map<TopicPartition, List<OffsetRange>> ranges = new HashMap<>();
+        if (stateTopic.getLastEntry().isEmpty()) {
+            return ranges;
+        }
+        ranges.put(stateTopic.getPartition(), List.of(stateTopic.getLastEntryRange()));
+        Map<TopicPartition, Long> ends =
+                transactions.fetchEndOffsets(outputPartitions, IsolationLevel.READ_UNCOMMITTED);
+        for (OffsetRange range : Objects.requireNonNullElse(
+                stateTopic.getLastEntry().getFirst().listAllRanges(), List.<OffsetRange>of())) {
+            TopicPartition partition = new TopicPartition(output.topic(), range.partition());
+            if (range.lastOffset() < ends.getOrDefault(partition, 0L)) {
+                ranges.computeIfAbsent(partition, _ -> new ArrayList<>()).add(range);
+            }
+        }
+        return ranges;
     }
 
     @Override
@@ -81,6 +120,15 @@ final class TransactionRepairer implements AutoCloseable {
                 partition,
                 HangingTransactions.getStartOffset(hangingState),
                 transactions.fetchHighWatermark(partition)));
+        // Each commit has a state, so this is that of the last one. A read of the output could wait for another
+        // publisher's repair.
+        if (lastCommit != null
+                && lastCommit.producerId() == hangingState.producerId()
+                && lastCommit.producerEpoch() == hangingState.producerEpoch() + 1
+                && entry.getFirst().outputRanges() != null) {
+            copyState(entry, hangingState);
+            return;
+        }
         for (OffsetRange range : requireRanges(entry.getFirst().outputRanges(), partition, hangingState)) {
             TopicPartition outputPartition = new TopicPartition(output.topic(), range.partition());
             if (!hanging.containsKey(outputPartition)) {
@@ -183,15 +231,28 @@ final class TransactionRepairer implements AutoCloseable {
         consumer.assign(List.of(partition));
         consumer.seek(partition, startOffset);
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-        long startNanos = System.nanoTime();
-        while (consumer.position(partition) < endOffset) {
-            if (System.nanoTime() - startNanos > READ_TIMEOUT.toNanos()) {
-                throw new TimeoutException("cannot read " + partition + " up to offset " + endOffset);
-            }
+        visitRecords(consumer, partition, endOffset, records::add);
+        return records;
+    }
+
+    private static void visitRecords(
+            KafkaConsumer<byte[], byte[]> consumer,
+            TopicPartition partition,
+            long endOffset,
+            Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
+        long progressNanos = System.nanoTime();
+        for (long position = consumer.position(partition); position < endOffset; ) {
             consumer.poll(POLL_TIMEOUT).records(partition).stream()
                     .filter(record -> record.offset() < endOffset)
-                    .forEach(records::add);
+                    .forEach(visitor);
+            if (consumer.position(partition) > position) {
+                position = consumer.position(partition);
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > READ_TIMEOUT.toNanos()) {
+                throw new TimeoutException(
+                        "cannot read " + partition + " beyond offset " + position
+                                + ", where another producer may have a hanging transaction; see kafka-transactions.sh find-hanging");
+            }
         }
-        return records;
     }
 }

@@ -29,6 +29,11 @@ final class TransactionWriter implements AutoCloseable {
         }
     }
 
+    /** Takes over the offsets of an earlier producer's transactions, whose markers a broker can still lose. */
+    void adoptRanges(Map<TopicPartition, List<OffsetRange>> ranges) {
+        lastRanges.putAll(ranges);
+    }
+
     void beginTransaction() {
         producer.beginTransaction();
     }
