@@ -33,10 +33,10 @@ async function sendRows(url, stream) {
   }
 }
 
-async function sendSegment(url, body) {
+async function sendSegment(url, body, table = "detections") {
   const options = { method: "POST", body, headers: { Authorization: `Bearer ${token}` } };
   while (!load.signal.aborted) {
-    const response = await fetch(`${url}/v1/tables/detections/segments`, options);
+    const response = await fetch(`${url}/v1/tables/${table}/segments`, options);
     const text = await response.text();
     if (response.ok) {
       return;
@@ -118,6 +118,51 @@ test("a dropped query is labelled so, and keeps its rows", async () => {
   await page.locator("section[aria-label=retired] .badge.dropped").waitFor();
   await page.getByRole("cell", { name: "kept" }).first().waitFor();
   assert.equal(await page.locator(".badge.stalled").count(), 0);
+  assert.equal(await page.getByText(": recovery").count(), 0);
+  assert.doesNotMatch(await runCommand(directory, "status", "retired"), /recovery/);
+  await page.close();
+});
+
+test("a query's page shows scan errors, a pause and the end", async () => {
+  await runCommand(
+    directory,
+    "sql",
+    "-e",
+    `CREATE TABLE counts (ts TIMESTAMP(6) NOT NULL, n INT);
+     CREATE STREAM 'counter' INTO counts WITH (region = 'r01', site = 'counter');
+     CREATE QUERY quotients AS SELECT 1 / n AS quotient FROM counts`,
+  );
+  const rows = [{ ts: "2026-01-01T00:00:00Z", n: 0 }];
+  const body = JSON.stringify({ segments: [{ stream: "counter", from: null, to: "2026-01-01T00:00:01Z", rows }] });
+  await sendSegment(urls[0], body, "counts");
+  const page = await openConsole(browser, `${urls[0]}/#/queries/quotients`, token);
+  await page.getByText("expression errors in the scans").waitFor();
+  await runCommand(directory, "sql", "-e", "ALTER SITE 'counter' PAUSE");
+  await page.getByText("counts in r01 (site counter): paused").waitFor();
+  await runCommand(directory, "sql", "-e", "ALTER STREAM 'counter' INTO counts CLOSE");
+  await page.locator("section[aria-label=quotients] .badge.ended").waitFor();
+  await page.close();
+});
+
+test("a failure keeps the rows, and an unreachable record is not shown as empty", async () => {
+  const page = await openConsole(browser, urls[0], token);
+  const row = { id: "1", time: "2026-01-01T00:00:00Z", values: { label: "stored" } };
+  const events = [
+    { type: "stable", from: null, to: "2026-01-01T00:00:01Z", rows: [row] },
+    { type: "error", code: "conflict", message: "the query has failed" },
+  ];
+  const body = events.map((event) => `${JSON.stringify(event)}\n`).join("");
+  await page.route("**/transients/events*", (route) => route.fulfill({ body }));
+  await page.getByRole("link", { name: "transients" }).click();
+  await page.locator("div:has(> .error)").getByRole("cell", { name: "stored" }).first().waitFor();
+
+  await page.route("**/transients/status", async (route) => {
+    const status = await (await route.fetch()).json();
+    status.queries[0].fragments = [];
+    await route.fulfill({ json: status });
+  });
+  await page.getByText("no replica of the record answers").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.close();
 });
 

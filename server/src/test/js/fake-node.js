@@ -77,7 +77,9 @@ function createStatus({ isReachable, statusFields }) {
   const query = {
     ...progress,
     name: "q",
+    missing: [],
     blockers: [],
+    scan_error_count: 0,
     stages: [{ replicas_by_partition: [["a"]] }],
     fragments: isReachable
       ? [

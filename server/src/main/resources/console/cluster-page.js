@@ -1,7 +1,7 @@
 // The page of all regions, nodes and queries.
-/** @import { ClusterNode, Page, Query } from "./types" */
+/** @import { Blocker, ClusterNode, Page, Query } from "./types" */
 import { createElement, createSection, createTable } from "./elements.js";
-import { createStateLabel, describeBlocker, formatLag } from "./progress.js";
+import { createStateLabel, describeBlocker, formatLag, listBlockers } from "./progress.js";
 import { classifyNodes, createRegionMap } from "./region-map.js";
 import { createTimeline, recordState } from "./timeline.js";
 
@@ -81,9 +81,15 @@ function createQueryTable(queries) {
       query.max_delay,
       formatLag(query.live_frontier, query.stable_frontier),
       createTimeline(query.name),
-      query.fragments.find((fragment) => fragment.failure)?.failure ??
-        query.blockers.slice(0, 1).map(describeBlocker).join("") +
-          (query.blockers.length > 1 ? `, and ${query.blockers.length - 1} more` : ""),
+      query.fragments.find((fragment) => fragment.failure)?.failure ?? summarizeBlockers(listBlockers(query)),
     ]),
+  );
+}
+
+/** @param {Blocker[]} blockers */
+function summarizeBlockers(blockers) {
+  return (
+    blockers.slice(0, 1).map(describeBlocker).join("") +
+    (blockers.length > 1 ? `, and ${blockers.length - 1} more` : "")
   );
 }

@@ -112,7 +112,10 @@ export function followResults(getQuery, setState, table, plot, signal) {
         }
       }
       // Without a replica of the last stage, the status has no current frontier.
-      if (hasEnded || !query.fragments.some((fragment) => fragment.stage === query.stages.length - 1)) {
+      if (!hasEnded && !query.fragments.some((fragment) => fragment.stage === query.stages.length - 1)) {
+        throw new Error("The rows are unknown or outdated, since no replica of the record answers.");
+      }
+      if (hasEnded) {
         // No event will replace an earlier error.
         shownRows = hasError ? undefined : shownRows;
         return;
@@ -121,7 +124,8 @@ export function followResults(getQuery, setState, table, plot, signal) {
     } catch (error) {
       isStartExpired ||= error instanceof Error && error.cause === "not_found";
       [shownRows, hasError] = [rows, true];
-      table.replaceChildren(createError(error));
+      table.replaceChildren(createError(error), ...(rows.length > 0 ? [createResultTable(rows)] : []));
+      plot.replaceChildren(createSkyPlot(rows.slice(-MAX_ROW_COUNT)));
     } finally {
       setState(undefined);
     }
@@ -129,7 +133,7 @@ export function followResults(getQuery, setState, table, plot, signal) {
   repeatTask(signal, 500, () => {
     if (rows !== shownRows) {
       [shownRows, hasError] = [rows, false];
-      table.replaceChildren(createResultTable(rows.slice(-TABLE_ROW_COUNT).reverse()));
+      table.replaceChildren(createResultTable(rows));
       plot.replaceChildren(createSkyPlot(rows.slice(-MAX_ROW_COUNT)));
     }
   });
@@ -156,12 +160,15 @@ function createResultTable(rows) {
   }
   return createTable(
     ["State", "Result time", ...Object.keys(rows[0].values)],
-    rows.map((row) => [
-      createElement("span", {}, createBadge(row.state), row.versionLabel),
-      row.time,
-      ...Object.values(row.values).map((value) =>
-        value === null ? createElement("i", { class: "note" }, "NULL") : String(value),
-      ),
-    ]),
+    rows
+      .slice(-TABLE_ROW_COUNT)
+      .reverse()
+      .map((row) => [
+        createElement("span", {}, createBadge(row.state), row.versionLabel),
+        row.time,
+        ...Object.values(row.values).map((value) =>
+          value === null ? createElement("i", { class: "note" }, "NULL") : String(value),
+        ),
+      ]),
   );
 }

@@ -1,5 +1,5 @@
 // Describes how far a query or fragment has come, and what it waits for.
-/** @import { Blocker, Progress } from "./types" */
+/** @import { Blocker, Progress, Query } from "./types" */
 import { createBadge, createElement } from "./elements.js";
 
 /**
@@ -17,9 +17,22 @@ export function describeBlocker({ cause, missing: [input] }) {
   return `${input.cause === "uncommitted" ? "the commit of " : ""}${name}: ${cause.replace("_", " ")}`;
 }
 
+/**
+ * Returns the blockers, and one for each paused input, which the status lists only as missing.
+ * @param {Query} query
+ * @returns {Blocker[]}
+ */
+export function listBlockers(query) {
+  const pausedInputs = query.missing.filter((input) => input.cause === "paused");
+  return [
+    ...query.blockers,
+    ...pausedInputs.map((input) => ({ cause: "paused", detail: "RESUME it", missing: [input] })),
+  ];
+}
+
 /** @param {Progress} progress */
-export function createStateLabel({ state, correction }) {
-  const label = createElement("span", {}, createBadge(state));
+export function createStateLabel({ state, ended, correction }) {
+  const label = createElement("span", {}, createBadge(ended && state === "stable" ? "ended" : state));
   if (correction) {
     const remaining = correction.remaining_seconds === undefined ? "" : `, ${correction.remaining_seconds} s remaining`;
     label.append(

@@ -2,7 +2,7 @@
 /** @import { Page, Query, State, Status } from "./types" */
 import { createBadge, createElement, createError, createSection, createTable } from "./elements.js";
 import { followResults } from "./live-results.js";
-import { createStateLabel, describeBlocker, formatLag } from "./progress.js";
+import { createStateLabel, describeBlocker, formatLag, listBlockers } from "./progress.js";
 import { createTimeline, getTimelineMillis, recordState } from "./timeline.js";
 
 /**
@@ -72,7 +72,10 @@ function createSummary(query) {
   return [
     createElement("p", {}, createStateLabel(query), ` Max delay ${query.max_delay}. ${frontier}`),
     ...(query.plan_problem ? [createError(`The query is outdated: ${query.plan_problem}`)] : []),
-    ...query.blockers.map((blocker) =>
+    ...(query.scan_error_count > 0
+      ? [createError(`${query.scan_error_count} expression errors in the scans yielded NULL.`)]
+      : []),
+    ...listBlockers(query).map((blocker) =>
       createElement(
         "p",
         {},
@@ -140,7 +143,7 @@ function createStageTable(query, status) {
       "Input rows",
       "Compute time",
       "State size",
-      "Errors",
+      "Stage errors",
     ],
     rows,
   );

@@ -1,5 +1,5 @@
 // The parts of the HTTP API's JSON that the console reads. See docs/http.md.
-export type State = "stable" | "tentative" | "correcting" | "stalled" | "dropped";
+export type State = "stable" | "tentative" | "correcting" | "stalled" | "dropped" | "ended";
 export type Missing = {
   table?: string;
   region?: string;
@@ -31,7 +31,9 @@ export type Query = Progress & {
   dropped: boolean;
   record_reachable: boolean;
   plan_problem: string;
+  missing: Missing[];
   blockers: Blocker[];
+  scan_error_count: number;
   stages: { deadline_nanos: number; replicas_by_partition: string[][] }[];
   fragments: Fragment[];
 };

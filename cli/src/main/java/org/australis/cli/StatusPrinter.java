@@ -158,10 +158,10 @@ final class StatusPrinter {
                 .filter(fragment -> !fragment.failure().isEmpty())
                 .map(StatusPrinter::describeFragmentWait)
                 .findFirst()
-                .orElseGet(() -> describeMissing(query.missing()));
+                .orElseGet(() -> query.dropped() && query.blockers().isEmpty() ? "" : describeMissing(query.missing()));
         return List.of(
                 query.name(),
-                formatState(query.state(), query.findCorrection()),
+                query.dropped() ? "dropped" : formatState(query.state(), query.findCorrection()),
                 Durations.formatDuration(query.maxDelayNanos()),
                 Timestamps.format(query.stableFrontier()),
                 Timestamps.format(query.liveFrontier()),

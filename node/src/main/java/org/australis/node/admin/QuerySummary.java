@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.dataflow.step.ScanErrors;
+import org.australis.protocol.admin.Blocker;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;
@@ -47,6 +48,8 @@ final class QuerySummary {
                                 diagnosis
                                         .listBlockers(output.version(), output.missing(), output.liveFrontier())
                                         .stream())
+                        // The stopped replicas of a dropped query recover nothing.
+                        .filter(blocker -> !query.dropped() || blocker.cause() != Blocker.Cause.RECOVERY)
                         .distinct()
                         .toList(),
                 query.stages().stream()
