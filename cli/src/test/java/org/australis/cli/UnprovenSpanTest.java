@@ -21,6 +21,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class UnprovenSpanTest extends SingleNodeFixture {
     @Test
+    void theEndOfTheFirstBlockOfANewPipeLeavesTheGapBeforeIt() throws Exception {
+        createTable("unproven", 1);
+        runCommand("ingest", "unproven", writeFile("1,1,10"), "--until", formatTime(2))
+                .assertSuccess();
+        runWithInput(formatRows("7,1,70"), "ingest", "unproven", "--marker=#end")
+                .assertFailure("ended within a block");
+        runWithInput("", "ingest", "unproven", "--until", formatTime(9)).assertFailure("1 rows of holes");
+        assertThat(waitForHole("unproven")).isEqualTo(extendSpan(createSpan(2, 7)));
+    }
+
+    @Test
     void aFirstBlockOfAnUnusedStreamKeepsTheProofOfTheOthers() {
         createTable("continued", 1, 2);
         runWithInput(formatRows("1,1,10") + "#end " + formatTime(2) + "\n", "ingest", "continued", "--marker=#end")

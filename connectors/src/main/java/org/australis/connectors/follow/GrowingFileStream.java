@@ -166,6 +166,17 @@ public final class GrowingFileStream extends InputStream {
                         > 1;
     }
 
+    /** Returns where {@code copy} continues after the whole lines that were read, or null unless it begins with those bytes. */
+    public @Nullable TextPosition findContinuation(OpenFile copy) throws IOException {
+        boolean hasSamePrefix = tail.length > 0
+                && tail[tail.length - 1] == '\n'
+                && file.computeChecksum(offset).equals(copy.computeChecksum(offset));
+        return hasSamePrefix
+                ? new TextPosition(
+                        offset, lastPosition.lineCount(), lastPosition.formatText(), copy.computeFingerprint(offset))
+                : null;
+    }
+
     private void requireUnchangedTail() throws IOException {
         if (!Arrays.equals(tail, file.readBytesBefore(offset))) {
             throw createTruncationError();

@@ -223,7 +223,7 @@ public final class OpenFile {
     }
 
     /** Covers the first and the last {@link #SAMPLE_BYTES} bytes before {@code offset}. */
-    private String computeChecksum(long offset) throws IOException {
+    String computeChecksum(long offset) throws IOException {
         CRC32C checksum = new CRC32C();
         checksum.update(readBytesBefore(Math.min(offset, SAMPLE_BYTES)));
         checksum.update(readBytesBefore(offset));

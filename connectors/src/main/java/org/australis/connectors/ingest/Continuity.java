@@ -102,9 +102,13 @@ final class Continuity {
         overlap = Objects.requireNonNullElse(overlap, Overlap.REPEAT);
     }
 
+    boolean isOverlapAmbiguous(ResumePoint point) {
+        return overlap == null && !followsGap && mayRepeat() && earliestRowTime < point.heldEnd();
+    }
+
     /** Records that the input leaves a gap after the boundary of {@code point}. Throws if the user may know that it repeats the held rows. */
     void recordGap(ResumePoint point) {
-        if (overlap == null && !followsGap && mayRepeat() && earliestRowTime < point.heldEnd()) {
+        if (isOverlapAmbiguous(point)) {
             throw new AmbiguousOverlapException(earliestRowTime);
         }
         followsGap = true;

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.connectors.follow.BreakException;
 import org.australis.connectors.follow.GrowingFileStream;
@@ -169,7 +170,9 @@ final class FollowedFile implements LiveInput, Closeable {
             start = stream.createSuccessorStart();
             watcher.removeCurrentFile();
             if (stream.isRepeatedBy(watcher.getCurrentFile())) {
-                watcher.getCurrentFile().setFollowsBreak(true);
+                TextPosition continuation = stream.findContinuation(watcher.getCurrentFile());
+                watcher.getCurrentFile().setFollowsBreak(continuation == null);
+                start = Objects.requireNonNullElse(continuation, start);
             }
             replacePreviousFile(file, stream.computeEndPosition());
             if (file.inode == watcher.getCurrentFile().inode) {

@@ -250,7 +250,7 @@ final class IngestRun implements AutoCloseable {
         heldRows.ownRows.addRows(rows);
         continuity.recordRead(feed, heldRows.ownRows.getNextTime());
         acquirer.acquireInputStreams();
-        if (options.mode().joinsProducer() && !rows.isEmpty() && !continuity.followsGap()) {
+        if (spool.getCursor() != null && !rows.isEmpty() && !continuity.followsGap()) {
             cutter.listCursors().forEach(StreamCursor::detectGap);
         }
         spool.listStreams(acquirer.getStreams());

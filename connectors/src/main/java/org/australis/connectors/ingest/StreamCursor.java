@@ -72,7 +72,8 @@ final class StreamCursor {
         long start = resumePoint.boundary();
         if (takeover == null
                 && !isExtending()
-                && continuity.findCoveredFrom(resumePoint, start, followsRows(start), null) > start) {
+                && continuity.findCoveredFrom(resumePoint, start, followsRows(start), null) > start
+                && !continuity.isOverlapAmbiguous(resumePoint)) {
             continuity.recordGap(resumePoint);
         }
     }

@@ -59,6 +59,16 @@ class FollowedFileTest {
     }
 
     @Test
+    void aLongerCopyContinuesAfterTheLinesThatWereRead() throws Exception {
+        Files.move(
+                Files.writeString(path.resolveSibling("copy"), formatFile(1) + "2027-01-01,2\n"),
+                path,
+                StandardCopyOption.ATOMIC_MOVE);
+        assertThat(readValue()).isEqualTo(2);
+        assertThat(tryRestart()).isTrue();
+    }
+
+    @Test
     void aCopyOfTheLastRowsIsABreak() throws Exception {
         String padding = ("# " + "x".repeat(1000) + "\n").repeat(1100);
         String lastRows = "2027-01-01,2\n2027-01-01,3\n";
