@@ -121,7 +121,8 @@ class AgentRestartTest extends SingleNodeFixture {
         createTable("uncorrected", 1);
         Path file = writeFile("1,1,10");
         runCommand("ingest", "uncorrected", file).assertSuccess();
-        runWithInput(formatRows("3,1,30", "4,1,x"), "ingest", "uncorrected").assertFailure("line 3");
+        runWithInput(formatRows("3,1,30", "4,1,x"), "ingest", "uncorrected", "--from=boundary")
+                .assertFailure("line 3");
         runCommand("ingest", "uncorrected", file, "--resume").assertSuccess();
         assertThat(closeAndReadRecord("uncorrected")).isEqualTo("1,11,10 1,11,30");
     }

@@ -5,6 +5,8 @@ import static org.australis.cli.GapTest.createSpan;
 import static org.australis.cli.GapTest.waitForHole;
 import static org.australis.cli.SpooledRowsTest.startFollowing;
 
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +22,43 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No end of an input, and no proof that holds for another stream or a later row, makes a span complete. */
 @Timeout(120)
 class UnprovenSpanTest extends SingleNodeFixture {
+    @Test
+    void anIdleStandbyLeavesAGapUpToItsFirstRow() throws Exception {
+        createTable("standby", 1, 2);
+        Path path = directory.resolve("standby.socket");
+        try (CommandProcess agent =
+                startCommand("ingest", "standby", "--listen=unix:" + path, "--marker=#end", "--max-disorder=1s")) {
+            agent.waitForOutput("listening on");
+            GapTest.sendText(path, "#end " + formatTime(0) + "\n#end " + formatTime(1) + "\n");
+            runCommand("ingest", "standby", writeFile("2,1,20"), "--until", formatTime(3))
+                    .assertSuccess();
+            GapTest.sendText(path, formatRows("6,1,60", "9,1,90"));
+            agent.waitForOutput("acknowledged 1|not known to cover");
+            assertThat(agent.readOutput()).contains(extendSpan(createSpan(3, 7)).toString());
+        }
+    }
+
+    @Test
+    void eachGapOfAnInputHasItsOwnFile() throws Exception {
+        createTable("twice", 1);
+        try (CommandProcess agent =
+                startCommand("ingest", "twice", "--listen=0", "--allow-unauthenticated", "--on-error=skip")) {
+            int port = Integer.parseInt(
+                    agent.waitForOutput("listening on \\S+:(\\d+)\n").group(1));
+            for (int second = 1; second <= 7; second += 3) {
+                try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                    socket.getOutputStream()
+                            .write(formatRows(second + ",1,10", (second + 2.5) + ",1,20")
+                                    .getBytes(StandardCharsets.UTF_8));
+                    agent.waitForOutput("boundary " + formatTime(second + 1.5));
+                    socket.setSoLinger(second < 7, 0);
+                }
+            }
+        }
+        assertThat(directory.resolve("spool").toFile().list((_, name) -> name.startsWith("twice.gap.")))
+                .hasSize(2);
+    }
+
     @Test
     void theEndOfTheFirstBlockOfANewPipeLeavesTheGapBeforeIt() throws Exception {
         createTable("unproven", 1);

@@ -210,6 +210,11 @@ final class Continuity {
         return declaresGapsEmpty;
     }
 
+    /** Returns whether a socket or the clock shows that the input was already being read at {@code time}. */
+    boolean wasReadAt(long time, boolean usesClock) {
+        return (mode.joinsProducer() || usesClock) && completeFrom <= time;
+    }
+
     long getFillEnd() {
         return fillEnd;
     }

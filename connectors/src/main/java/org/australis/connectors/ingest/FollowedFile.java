@@ -73,8 +73,11 @@ final class FollowedFile implements LiveInput, Closeable {
         return !watcher.missedFileWhileWaiting && watcher.getCurrentFile().tryResumeAt(start);
     }
 
-    /** Takes the current content as the start of the input, as a command that is launched now would. */
+    /** Takes the current content as the start of the input, as a command that is launched now would, unless it has waited for the file. */
     void forgetEarlierWrites() throws IOException {
+        if (watcher.hasWaitedForFile) {
+            return;
+        }
         OpenFile file = watcher.getCurrentFile();
         boolean _ = file.verifyStart();
         file.setFollowsBreak(false);

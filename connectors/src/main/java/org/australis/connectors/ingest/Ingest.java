@@ -43,6 +43,7 @@ public final class Ingest implements Closeable {
     private final Consumer<String> messages;
     private @Nullable IngestContext context;
     private @Nullable CommandQueue queue;
+    private boolean hasWaitedForInput;
     private String ownCaptureName = "";
 
     /** {@code messages} gets progress lines, from any thread. */
@@ -102,6 +103,7 @@ public final class Ingest implements Closeable {
             InputCursor cursor = options.usesSpool() ? readCursor(key) : null;
             // The watcher is slow while the process starts, and would take two appends for a truncation.
             if (cursor == null
+                    && !hasWaitedForInput
                     && !options.continuity().declaresStart()
                     && !getContext().target().hasRetried()) {
                 file.forgetEarlierWrites();
@@ -341,6 +343,7 @@ public final class Ingest implements Closeable {
         StreamLocks locks = new StreamLocks(new StateFiles(options, table, "inputs"), _ -> false);
         for (String key : keys) {
             if (!locks.tryLock(key)) {
+                hasWaitedForInput = true;
                 messages.accept("another ingest on this machine is reading " + key + "; waiting until it ends");
             }
             while (!locks.tryLock(key)) {

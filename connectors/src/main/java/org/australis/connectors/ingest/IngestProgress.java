@@ -2,7 +2,9 @@ package org.australis.connectors.ingest;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -37,7 +39,10 @@ final class IngestProgress implements AutoCloseable {
     private final AbandonedRowFile rejectedRows;
     private final AbandonedRowFile abandonedRows;
     private final Function<String, AbandonedRowFile> rowFiles;
+    private final long tableCreationTime;
     private volatile @Nullable AbandonedRowFile gapRows;
+    private @Nullable String gapId;
+    private final Map<String, AbandonedRowFile> gapFiles = new HashMap<>();
     /** Messages from the client's loop, which must not wait for standard error. */
     private final Queue<String> queuedMessages = new ConcurrentLinkedQueue<>();
 
@@ -64,6 +69,7 @@ final class IngestProgress implements AutoCloseable {
     IngestProgress(IngestContext context, Path spoolRoot, boolean hasSpool) {
         messages = context.messages();
         waitsForDisk = hasSpool;
+        tableCreationTime = context.target().getCreationTime();
         rowFiles = suffix -> new AbandonedRowFile(spoolRoot, context.target().getTable(), suffix, messages);
         rejectedRows = rowFiles.apply(".rejected.jsonl");
         abandonedRows = rowFiles.apply(ConvertedRows.ABANDONED_SUFFIX);
@@ -90,12 +96,17 @@ final class IngestProgress implements AutoCloseable {
         retryWrite(() -> abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, this));
     }
 
-    /** Stores rows of a span that stays a hole, in a file that only the runs of {@code inputId} write. */
+    /** Selects the file of the later gap rows. Every run that is within the same gap gets the same one, and so adds no row twice. */
+    void beginGap(String stream, long from) {
+        gapId = StateFiles.computeDigest(tableCreationTime + " " + from + " " + stream)
+                .toString();
+    }
+
+    /** Stores rows of a span that stays a hole, in the file of the last gap or else of {@code inputId}. */
     void storeGapRows(Batch rows, @Nullable String inputId) {
-        AbandonedRowFile file = gapRows != null
-                ? gapRows
-                : rowFiles.apply(
-                        ".gap." + Objects.requireNonNullElseGet(inputId, RunDirectory::createUniqueName) + ".jsonl");
+        gapId = Objects.requireNonNullElseGet(
+                gapId, () -> Objects.requireNonNullElseGet(inputId, RunDirectory::createUniqueName));
+        AbandonedRowFile file = gapFiles.computeIfAbsent(".gap." + gapId + ".jsonl", rowFiles);
         gapRows = file;
         retryWrite(() ->
                 file.appendRows(rows, "rows are not sent, since the input may lack other rows of their span", this));

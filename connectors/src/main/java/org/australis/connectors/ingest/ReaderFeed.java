@@ -194,6 +194,7 @@ final class ReaderFeed implements RowFeed {
             target.progress.endInterval(
                     last.latestRowTime(),
                     connection -> liveInput.isIdleSince(connection, last.nanos()),
+                    isDrained && idlePeriod != ReadActivity.BUSY,
                     liveInput.hasConnectionAfter(connectionCount));
             if (isDrained && idlePeriod != ReadActivity.BUSY && idlePeriod == last.idlePeriod()) {
                 idleTime = last.clockTime();

@@ -34,6 +34,7 @@ final class RotationWatcher implements Closeable {
     /** Whether {@link #creationCount} may lack files. It does not if the last file still has the path. */
     private boolean hasLostEvents;
 
+    final boolean hasWaitedForFile;
     final boolean missedFileWhileWaiting;
     private boolean hasBreak;
     private boolean isClosed;
@@ -52,6 +53,7 @@ final class RotationWatcher implements Closeable {
             Thread.sleep(GrowingFileStream.POLL_INTERVAL);
             openNewFile();
         }
+        hasWaitedForFile = isAbsent;
         missedFileWhileWaiting = isAbsent && !files.getFirst().verifyStart();
         Thread.ofPlatform().daemon().name("input-rotations").start(this::watchPath);
     }

@@ -2,7 +2,9 @@ package org.australis.connectors.ingest;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.time.Timestamps;
@@ -19,6 +21,11 @@ final class RowProgress {
 
     /** The time that each open connection has reached. It is empty with one sender. */
     private final Map<Long, Long> timesByConnection = new HashMap<>();
+
+    /** Those that have had an accepted row since the last interval. */
+    private final Set<Long> connectionsWithRows = new HashSet<>();
+
+    private boolean hasChunkRow;
 
     /** The time that the connections have reached whose parsing has not begun. */
     private long waitingTime = Timestamps.BEGINNING;
@@ -59,6 +66,7 @@ final class RowProgress {
     }
 
     void beginChunk(long chunkConnection) {
+        hasChunkRow = false;
         connection = senderCount > 1 ? chunkConnection : RowChunk.NO_CONNECTION;
         if (connection != RowChunk.NO_CONNECTION) {
             connectionTime = timesByConnection.computeIfAbsent(connection, _ -> Timestamps.BEGINNING);
@@ -67,6 +75,7 @@ final class RowProgress {
 
     /** A row is suspect if it may have been beyond {@code max_clock_skew} when it arrived. The next row that is not discounts it. */
     void addRow(long time, boolean isSuspect) {
+        hasChunkRow = true;
         if (isSuspect && suspectRowCount < MAX_SUSPECT_ROW_COUNT) {
             suspectRowCount++;
             suspectTime = Math.max(suspectTime, time);
@@ -84,6 +93,9 @@ final class RowProgress {
             return;
         }
         timesByConnection.put(connection, connectionTime);
+        if (hasChunkRow) {
+            connectionsWithRows.add(connection);
+        }
         confirmSlowestTime();
         if (endsConnection) {
             timesByConnection.remove(connection);
@@ -98,9 +110,15 @@ final class RowProgress {
         }
     }
 
-    /** Ends an interval that began when the latest row had {@code time}. {@code isIdle} tells which connections were idle throughout. */
-    void endInterval(long time, LongPredicate isIdle, boolean hasWaitingConnection) {
-        timesByConnection.replaceAll((number, reached) -> isIdle.test(number) ? Math.max(reached, time) : reached);
+    /**
+     * Ends an interval that began when the latest row had {@code time}. {@code isIdle} tells which connections were idle throughout.
+     * If everything that has arrived {@code isParsed}, one that has had no valid row counts as idle too. */
+    void endInterval(long time, LongPredicate isIdle, boolean isParsed, boolean hasWaitingConnection) {
+        timesByConnection.replaceAll(
+                (number, reached) -> isIdle.test(number) || (isParsed && !connectionsWithRows.contains(number))
+                        ? Math.max(reached, time)
+                        : reached);
+        connectionsWithRows.clear();
         if (!hasWaitingConnection) {
             waitingTime = Math.max(waitingTime, Math.min(time, endedTime));
         }

@@ -3,6 +3,7 @@ package org.australis.connectors.ingest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Hole;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the steps of a {@link SegmentCutter}, stores the rows that they omit, and applies {@code --on-gap}. */
 final class SegmentSender {
@@ -33,6 +35,7 @@ final class SegmentSender {
     private long sentBoundary = Timestamps.BEGINNING;
     private long unadmittedBacklogBytes;
     private boolean hasOmittedSpan;
+    private @Nullable Long lastGapEnd;
 
     SegmentSender(
             IngestOptions options,
@@ -55,6 +58,7 @@ final class SegmentSender {
 
     /** Makes the omitted rows and the gaps of a step durable. Call it first. */
     void storeOmissions(SegmentCutter.Step step) {
+        selectGapFile(step);
         step.omittedRows().forEach(this::storeOmittedRows);
         if (!step.streamsByGap().isEmpty()) {
             // A later run ignores the held rows before the end of a gap, so the earlier segments must be durable.
@@ -115,6 +119,23 @@ final class SegmentSender {
         }
         acknowledged.addSegments(to, step.segments(), findEmptyEnd(), continuity.getInputId(), acknowledgements);
         sentBoundary = Math.max(sentBoundary, to);
+    }
+
+    /** A file with the rows of two gaps would fill both when it is used for one. */
+    private void selectGapFile(SegmentCutter.Step step) {
+        if (step.streamsByGap().isEmpty()) {
+            return;
+        }
+        Set<SegmentCutter.Gap> gaps = step.streamsByGap().keySet();
+        long from = gaps.stream().mapToLong(gap -> gap.span().from()).min().orElseThrow();
+        if (lastGapEnd == null || from > lastGapEnd) {
+            progress.beginGap(
+                    Collections.min(step.streamsByGap().values().stream()
+                            .flatMap(List::stream)
+                            .toList()),
+                    from);
+        }
+        lastGapEnd = gaps.stream().mapToLong(gap -> gap.span().to()).max().orElseThrow();
     }
 
     private void storeOmittedRows(Omission omission, Batch rows) {

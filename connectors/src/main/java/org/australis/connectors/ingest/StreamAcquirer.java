@@ -263,7 +263,7 @@ final class StreamAcquirer implements ChunkFilter {
         return isTopic || continuesSpool ? recovery.findStoredStatus(stream, !isTopic) : null;
     }
 
-    /** An input continues only itself if it has extended a stream, or has had earlier rows than the first streams that others have. */
+    /** An input continues only itself if it has extended a stream, or has run beside those that have extended its first used streams. */
     private void findPredecessors(List<ResumePoint> points) {
         List<ResumePoint> usedPoints =
                 points.stream().filter(point -> !point.isUnused()).toList();
@@ -272,6 +272,8 @@ final class StreamAcquirer implements ChunkFilter {
         }
         boolean continuesItself = usedPoints.stream()
                 .anyMatch(point -> continuity.hasExtendedStream(point)
+                        || continuity.wasReadAt(
+                                point.boundary(), options.boundaries().maxLagNanos() != null)
                         || (!acquiredStreams.isEmpty() && continuity.getEarliestRowTime() < point.boundary()));
         predecessorIds.add(Objects.requireNonNullElse(continuity.getInputId(), ""));
         if (!continuesItself) {

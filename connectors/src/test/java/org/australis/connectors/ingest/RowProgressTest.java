@@ -1,0 +1,22 @@
+package org.australis.connectors.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.australis.core.time.Timestamps;
+import org.junit.jupiter.api.Test;
+
+class RowProgressTest {
+    @Test
+    void aConnectionWithOnlyBadRowsHoldsBackAnotherOnlyUntilItIsParsed() {
+        RowProgress progress = new RowProgress(2);
+        progress.beginChunk(1);
+        progress.endChunk(false);
+        progress.beginChunk(2);
+        progress.addRow(100, false);
+        progress.endChunk(false);
+        progress.endInterval(100, _ -> false, false, false);
+        assertThat(progress.getConfirmedTime()).isEqualTo(Timestamps.BEGINNING);
+        progress.endInterval(100, _ -> false, true, false);
+        assertThat(progress.getConfirmedTime()).isEqualTo(100);
+    }
+}
