@@ -6,5 +6,5 @@ Status: fixed
 - **Cause.** The survivor was compared only with the replicas that answered, so an empty one was compared with itself.
 - **Fix.** For a silent node, the survivor must prove that it has all delivered output, as for a backup or an eviction. A survivor that waits for a peer's state never counts,
   and its checkpoint must have reached the trim limit or its peer's checkpoint.
-- **Cost.** The check of a dead node is refused while its peer has lost its disk and cannot prove its record complete.
+- **Cost.** The check of a dead node is refused while its peer can neither prove its record complete nor compute it again ([N2383](N2383-check-after-restart.md)).
 - **Test.** `NodeOperationsTest.erasedReplicaIsNoSurvivorWhileItsPeerIsSilent`.

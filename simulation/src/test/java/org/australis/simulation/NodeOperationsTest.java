@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.australis.simulation.workload.InputData;
@@ -140,11 +142,35 @@ class NodeOperationsTest {
         assertThat(checkStop(script.cluster, replicas.subList(0, 1)))
                 .noneMatch(reason -> reason.startsWith("fragment"));
 
+        // With all of its input, the erased replica could compute the record again.
+        Transaction transaction = Transaction.create();
+        transaction.put(TrimLimitEntry.KIND, ScriptedCluster.READINGS, new TrimLimitEntry(8 * SECOND));
+        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
         script.world.getProcess(replicas.getLast()).eraseDisk();
         script.world.runFor(5 * SECOND);
 
         assertThat(checkStop(script.cluster, replicas.subList(0, 1)))
                 .anyMatch(reason -> reason.startsWith("fragment amounts"));
+    }
+
+    @Test
+    void restartedReplicaOfAFirstStageIsASurvivorWithoutNewInput() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
+        RecordReader reader = script.createQuery(
+                "lags",
+                "regions = 'r2,r3', parallelism = 2",
+                "SELECT LAG(amount) OVER (PARTITION BY stream_id ORDER BY ts) AS previous_amount FROM readings");
+        script.commitSegment(1, 0, 10, new ScriptedCluster.Reading(5, 1));
+        script.waitUntilStable(reader, 10);
+        script.world.runFor(15 * SECOND);
+        script.listNodeNames().forEach(node -> script.world.getProcess(node).restart());
+        script.world.runFor(15 * SECOND);
+        List<String> deadNodes = script.cluster.listReplicas("lags", 0).subList(0, 1);
+
+        script.world.getProcess(deadNodes.getFirst()).crash();
+        script.world.runFor(10 * SECOND);
+
+        assertThat(checkStop(script.cluster, deadNodes)).noneMatch(reason -> reason.startsWith("fragment"));
     }
 
     @Test

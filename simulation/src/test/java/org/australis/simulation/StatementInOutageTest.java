@@ -12,6 +12,7 @@ import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement that needs a fence runs while a region is cut off or a source is down. */
@@ -66,9 +67,11 @@ class StatementInOutageTest {
         assertThat(script.cluster.getCatalog().list(DrainEntry.KIND)).isEmpty();
     }
 
-    @Test
-    void gapThatADropHasLeftIsFilledWhenItsInputArrives() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gapThatADropHasLeftIsFilledWhenItsInputArrives(boolean isReplicaDown) {
         RecordReader reader = script.createQuery("q", OPTIONS, "SELECT amount FROM readings WHERE stream_id < 3");
+        String replica = script.cluster.listReplicas("q", -1).getFirst();
         script.commitSegment(1, 0, 5, new Reading(4, 2));
         script.commitSegment(2, 0, 1, new Reading(0, 1));
         script.cluster.executeSql(
@@ -79,6 +82,9 @@ class StatementInOutageTest {
         script.world.runFor(30 * SECOND);
         assertThat(reader.getFailure()).contains("the record has a gap");
 
+        if (isReplicaDown) {
+            script.world.getProcess(replica).crash();
+        }
         script.commitSegment(2, 1, 6, new Reading(3, 3));
         script.world.runFor(15 * SECOND);
 

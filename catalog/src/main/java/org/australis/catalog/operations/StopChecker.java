@@ -28,9 +28,15 @@ record StopChecker(
         List<List<String>> groups = new ArrayList<>(List.of(config.catalogVoters()));
         snapshot.list(PartitionEntry.KIND).forEach(partition -> groups.add(partition.listHolders()));
         PlacedFragment.listFragments(snapshot).forEach(fragment -> groups.add(fragment.listReplicas()));
-        return groups.stream()
-                .filter(group -> !Collections.disjoint(group, stoppedNodes))
-                .flatMap(List::stream)
+        Stream<String> producerNodes = PlacedFragment.listFragments(snapshot).stream()
+                .filter(fragment -> !Collections.disjoint(fragment.listReplicas(), stoppedNodes))
+                .flatMap(fragment -> fragment.listProducers().stream())
+                .flatMap(producer -> producer.listReplicas().stream());
+        return Stream.concat(
+                        groups.stream()
+                                .filter(group -> !Collections.disjoint(group, stoppedNodes))
+                                .flatMap(List::stream),
+                        producerNodes)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
@@ -87,9 +93,13 @@ record StopChecker(
         long trimLimit = fragment.query().plan().scans().stream()
                 .mapToLong(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()))
                 .reduce(Timestamps.BEGINNING, Math::max);
+        long inputStart = fragment.computeInputStart(
+                snapshot,
+                table -> TrimLimitEntry.findLimit(snapshot, table),
+                producer -> listStatuses(producer, streamSurvivors(producer.listReplicas())));
         return listStatuses(fragment, streamSurvivors(fragment.listReplicas())).stream()
-                // A replica with a lost or an old disk cannot stand in for a silent one.
-                .filter(survivor -> haveStoppedReplicasAnswered || (survivor.frontierFinal() && !lacksInput(survivor)))
+                .filter(survivor -> haveStoppedReplicasAnswered
+                        || (fragment.canReplaceSilentReplica(snapshot, survivor, inputStart) && !lacksInput(survivor)))
                 .anyMatch(survivor ->
                         earlierStatuses.stream().allMatch(earlier -> hasReached(survivor, earlier, trimLimit)));
     }

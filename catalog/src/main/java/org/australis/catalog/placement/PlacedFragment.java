@@ -3,10 +3,15 @@ package org.australis.catalog.placement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.feed.MissingInput;
@@ -49,6 +54,39 @@ public record PlacedFragment(QueryEntry query, int stage, int partition) {
                 .filter(QueryPlan.StageInput::scan)
                 .map(input -> query.plan().scans().get(input.index()))
                 .collect(Collectors.toMap(QueryPlan.Scan::table, QueryPlan.Scan::lookback, Math::max));
+    }
+
+    /**
+     * Returns a time from which a checkpoint finds all of its input.
+     *
+     * @param tableStarts the time from which a table has all rows
+     * @param statusFinder the statuses of the replicas of a producer that have answered
+     */
+    public long computeInputStart(
+            CatalogSnapshot snapshot,
+            ToLongFunction<String> tableStarts,
+            Function<PlacedFragment, List<ClusterStatus.FragmentStatus>> statusFinder) {
+        LongStream scanStarts = getLookbacksByTable().entrySet().stream()
+                .mapToLong(scan -> Timestamps.add(tableStarts.applyAsLong(scan.getKey()), scan.getValue()));
+        // A released version has no producers, and needs no input.
+        LongStream producerStarts = listProducers().stream()
+                .mapToLong(producer -> statusFinder.apply(producer).stream()
+                        .mapToLong(ClusterStatus.FragmentStatus::retainedFrom)
+                        .max()
+                        .orElse(query.holdsInput(snapshot) ? Timestamps.END : Timestamps.BEGINNING));
+        return LongStream.concat(scanStarts, producerStarts).reduce(Timestamps.BEGINNING, Math::max);
+    }
+
+    /** Returns whether the replica with {@code status} has all output that a silent one may have, or can compute it again. */
+    public boolean canReplaceSilentReplica(
+            CatalogSnapshot snapshot, ClusterStatus.FragmentStatus status, long inputStart) {
+        if (query.holdsInput(snapshot)) {
+            return status.frontierFinal() || status.checkpointTime() >= inputStart;
+        }
+        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, query);
+        return recordEnd == null
+                ? status.frontierFinal()
+                : Math.max(status.stableFrontier(), query.computeRecordStart()) >= recordEnd.end();
     }
 
     public boolean matchesStatus(ClusterStatus.FragmentStatus status) {

@@ -187,11 +187,15 @@ public final class DeployedQuery {
                 .toList();
     }
 
-    /** Returns whether other SQL continues this failed version at or before {@code time}, so that no peer has computed later output. */
+    /**
+     * Returns whether a repair supplies the rest of the record from {@code time} on, so that no peer is needed for it: other SQL
+     * continues this failed version, or a recomputation reaches its end.
+     */
     public boolean isContinuedAt(long time) {
         return listRepairs().stream()
                 .anyMatch(repair ->
-                        repair.continuesFailedVersion() && repair.span().from() <= time);
+                        (repair.continuesFailedVersion() || repair.span().to() >= findReleasedEnd())
+                                && repair.span().from() <= time);
     }
 
     public int findFirstHostedStage() {

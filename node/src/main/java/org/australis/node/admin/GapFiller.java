@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
@@ -14,6 +13,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.streams.PartitionCaller;
 
@@ -24,8 +24,10 @@ import org.australis.ingest.streams.PartitionCaller;
 final class GapFiller {
     private final Scheduler scheduler;
     private final PartitionCaller caller;
+    private final DraftCommitter committer;
 
-    GapFiller(Scheduler scheduler, PartitionCaller caller) {
+    GapFiller(Scheduler scheduler, PartitionCaller caller, DraftCommitter committer) {
+        this.committer = committer;
         this.scheduler = scheduler;
         this.caller = caller;
     }
@@ -44,8 +46,8 @@ final class GapFiller {
                         .anyMatch(later -> later.id() > version.id() && hasOutput(snapshot, later));
     }
 
-    /** Adds the change to {@code transaction} if {@code version} has a gap whose input is complete. The future does not fail. */
-    CompletableFuture<Boolean> planChange(CatalogSnapshot snapshot, QueryEntry version, Transaction transaction) {
+    /** Begins the repair if {@code version} has a gap whose input is complete, and returns whether it has. */
+    CompletableFuture<Boolean> tryFillGap(CatalogSnapshot snapshot, QueryEntry version) {
         RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
         if (recordEnd == null || !hasGap(snapshot, version)) {
             return CompletableFuture.completedFuture(false);
@@ -61,18 +63,24 @@ final class GapFiller {
                                         recordEnd.streamCounts().get(scan),
                                         streams.scans().get(scan).streams()))
                                 .toList()))
-                .thenApply(frontiers -> {
-                    if (frontiers.stream().anyMatch(frontier -> frontier < boundary)) {
-                        return false;
-                    }
-                    String name = RecordEndEntry.formatName(version);
-                    transaction.requireUnchanged(snapshot, RecordEndEntry.KIND, name);
-                    transaction.put(
-                            RecordEndEntry.KIND,
-                            name,
-                            new RecordEndEntry(boundary, boundary, recordEnd.streamCounts(), false));
-                    return true;
-                });
+                .thenCompose(frontiers -> frontiers.stream().anyMatch(frontier -> frontier < boundary)
+                        ? CompletableFuture.completedFuture(false)
+                        : committer.commitDraft(
+                                draft -> CompletableFuture.completedFuture(putRepair(draft, version, recordEnd))));
+    }
+
+    /** The replicas would ask for the repair only once all have answered, and nothing would hold its input until then. */
+    private static boolean putRepair(CatalogDraft draft, QueryEntry version, RecordEndEntry recordEnd) {
+        if (!recordEnd.equals(RecordEndEntry.find(draft.getSnapshot(), version))) {
+            return false;
+        }
+        long boundary = version.span().to();
+        draft.putEntry(
+                RecordEndEntry.KIND,
+                RecordEndEntry.formatName(version),
+                new RecordEndEntry(boundary, boundary, recordEnd.streamCounts(), false));
+        RecordRecomputer.putRepair(draft, version, new Span(recordEnd.end(), boundary));
+        return true;
     }
 
     /** A repair reads only the first {@code streamCount} streams of the table. */

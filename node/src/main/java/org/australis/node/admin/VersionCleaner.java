@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
@@ -39,10 +40,11 @@ public final class VersionCleaner {
     /** {@code statusFetcher} returns the fragments of a node. */
     public VersionCleaner(
             Endpoint endpoint,
-            Catalog catalog,
+            ReplicatedCatalog catalog,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         scheduler = endpoint.scheduler();
-        gapFiller = new GapFiller(scheduler, new PartitionCaller(endpoint, catalog));
+        gapFiller = new GapFiller(
+                scheduler, new PartitionCaller(endpoint, catalog), new DraftCommitter(catalog, scheduler));
 
         this.catalog = catalog;
         this.statusFetcher = statusFetcher;
@@ -122,7 +124,7 @@ public final class VersionCleaner {
         }
         transaction.requireUnchanged(snapshot, QueryEntry.KIND, version.name());
         return gapFiller
-                .planChange(snapshot, version, transaction)
+                .tryFillGap(snapshot, version)
                 .thenCompose(_ ->
                         transaction.puts().isEmpty() && transaction.deletes().isEmpty()
                                 ? CompletableFuture.completedFuture(false)

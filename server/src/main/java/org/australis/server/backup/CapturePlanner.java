@@ -4,12 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -73,7 +70,7 @@ final class CapturePlanner {
     /** The files of two replicas differ, so the first usable one keeps successive backups incremental. */
     private String selectReplica(PlacedFragment fragment) {
         List<FragmentStatus> statuses = listStatuses(fragment);
-        long inputStart = computeInputStart(fragment);
+        long inputStart = fragment.computeInputStart(catalog, this::findRetainedFrom, this::listStatuses);
         boolean haveAllAnswered = statuses.size() == fragment.listReplicas().size();
         String directory = createFragmentId(fragment).toDirectory();
         boolean mayHaveIntactCopy =
@@ -81,7 +78,7 @@ final class CapturePlanner {
         long durableEnd =
                 statuses.stream().mapToLong(FragmentStatus::checkpointTime).reduce(Timestamps.BEGINNING, Math::max);
         return statuses.stream()
-                .filter(status -> haveAllAnswered || canReplaceSilentReplica(fragment.query(), status, inputStart))
+                .filter(status -> haveAllAnswered || fragment.canReplaceSilentReplica(catalog, status, inputStart))
                 .filter(status -> status.stableFrontier() >= durableEnd
                         && !status.hasUnresolvedDamage()
                         && !status.failure().equals(FragmentStatus.TRIMMED_INPUT))
@@ -94,26 +91,10 @@ final class CapturePlanner {
                 .orElseThrow(() -> createMissingCopyError(fragment.formatName(), fragment.listReplicas()));
     }
 
-    /** A replica that has restarted may lack output of a silent one. It suffices if the restored cluster can compute that again. */
-    private boolean canReplaceSilentReplica(QueryEntry version, FragmentStatus status, long inputStart) {
-        RecordEndEntry recordEnd = RecordEndEntry.find(catalog, version);
-        return status.frontierFinal()
-                || (version.holdsInput(catalog)
-                        ? status.checkpointTime() >= inputStart
-                        : recordEnd != null && status.stableFrontier() >= recordEnd.end());
-    }
-
-    /** Returns a time from which a checkpoint of {@code fragment} finds all of its input. */
-    private long computeInputStart(PlacedFragment fragment) {
-        LongStream scanStarts = fragment.getLookbacksByTable().entrySet().stream()
-                .flatMapToLong(scan -> reportsByNode.values().stream()
-                        .mapToLong(report ->
-                                report.retainedFromByTable().getOrDefault(scan.getKey(), Timestamps.BEGINNING))
-                        .map(time -> Timestamps.add(time, scan.getValue())));
-        LongStream producerStarts = fragment.listProducers().stream()
-                .flatMap(producer -> listStatuses(producer).stream())
-                .mapToLong(FragmentStatus::retainedFrom);
-        return LongStream.concat(scanStarts, producerStarts).reduce(Timestamps.BEGINNING, Math::max);
+    private long findRetainedFrom(String table) {
+        return reportsByNode.values().stream()
+                .mapToLong(report -> report.retainedFromByTable().getOrDefault(table, Timestamps.BEGINNING))
+                .reduce(Timestamps.BEGINNING, Math::max);
     }
 
     private List<FragmentStatus> listStatuses(PlacedFragment fragment) {
