@@ -6,6 +6,6 @@ Status: fixed
 - **Symptom.** Two keyed aggregations with `parallelism = 256` made four of six nodes exit within a minute, out of descriptors, and again after each restart.
 - **Cause.** Each pair of a producing and a consuming partition has a feed with files, a session and buffers at both ends. Nothing counted them.
 - **Fix.** `FeedLimit` refuses a new query or version if a node would then have over 2,048 feeds between stages, over all running queries.
-- **Cost.** Such statements fail. Two partitioned stages with two replicas on six nodes allow a `parallelism` of about 50.
+- **Cost.** Such statements fail. Two partitioned stages with two replicas on six nodes allow a `parallelism` of 44.
 - **Remaining.** The limit applies to the placement at creation. Replicas that move later, and queries of an earlier release, can exceed it. A node that runs out of descriptors for another reason still exits.
 - **Test.** `FeedLimitTest`.

@@ -1,6 +1,6 @@
 # N460: an overload computes a span more often than its budget allows
 
-Status: fixed in every traced seed. No rule bounds the count in general.
+Status: open, narrowed. Four causes are fixed, but no rule bounds the count in general.
 
 - **Found by** a developer, a model, with the consecutive seeds of [C4](C4-overload-exemptions.md).
 - **Symptom.** A replica computes one span 4 or 5 times, against 3, as in `soak --overload 70` with the seeds 1, 101 and 110 (`PAUSE`) and 107 (`COLD_START`). The output is right.
@@ -17,7 +17,8 @@ Status: fixed in every traced seed. No rule bounds the count in general.
 - **Cost.** If failures have broken both chains, tentative output can begin up to 0.6 s later.
 - **Remaining.** Input that returns in several parts still causes a revision for each. A tree also revises spans that the result has already made stable, since its head ends no lane by that frontier.
   `ChunkRunner` reports the warm-up of a later stage as output, unlike a head, so the count of staged queries is stricter than docs/simulation.md says. That was left as it is.
-- **Test.** `OverloadSimulationTest` with the seeds 1, 101 and 107.
+  Seed 110 still has 4 in this way. Of the eleven seeds 112 to 117 and 119 to 123, which were not used for the fixes, only 115 exceeds this budget; 114 exceeds `HEAP_GROWTH` by 2%, and 121 `LIVE_WAN` (N842).
+- **Test.** `OverloadSimulationTest` with the seeds 1, 101 and 107. `OverloadKnownIssuesTest.coldStartOfLongChainsRepeatsNoSpanAndIsNoStall` runs seed 115 and is expected to fail.
 
 ## WAN traffic of seed 2
 

@@ -1,6 +1,6 @@
 # N461: a query that is short of CPU is reported as stalled
 
-Status: fixed in every traced seed. It remains a timeout.
+Status: open, narrowed
 
 - **Found by** a developer, a model, with the seeds of [C4](C4-overload-exemptions.md) and the stricter check of the status.
 - **Symptom.** In `soak 9 1 --overload`, the subscriber's state is `stalled`, with a fragment named as absent, although every node and link works.
@@ -16,7 +16,8 @@ Status: fixed in every traced seed. It remains a timeout.
 - **Rejected.** Trusting a responsive replica without a timeout: its report of a real stall can take longer than `max_delay`, as `QueryStatusTest.subscriberReportsAStallByItself` shows.
 - **Cost.** More status messages while a stage is late; about 1% of the WAN traffic in two seeds.
 - **Remaining.** If the announcement itself needs `max_delay` to cross the chain, the subscriber cannot tell the overload from a stall.
-- **Test.** `OverloadSimulationTest` with seed 107 at 70%, and the seeds 7 and 9 at 90%.
+  Of eleven further seeds, 115 still has the wrong status; it was not traced.
+- **Test.** `OverloadSimulationTest` with seed 107 at 70%, and the seeds 7 and 9 at 90%. `OverloadKnownIssuesTest.coldStartOfLongChainsRepeatsNoSpanAndIsNoStall` runs seed 115 and is expected to fail.
 
 **One cause on heads.** A replica reported itself absent while any step of its foremost lane outlasted `max_delay`, including a replay step whose thread of low priority only waited for a core.
 Such steps no longer count. Seed 3 at 150% had the wrong status before that change and not after it, but its schedule changed too.
