@@ -7,3 +7,4 @@ Status: fixed, unless the coordinator has forgotten the outcome
 - **Fix.** Before `initTransactions`, the coordinator still knows that the last transaction committed. If that is the hanging one, its state is copied without a read of the output. A read of the state that stands still for 90 s is now reported, with the partition and offset.
 - **Not covered.** The coordinator has forgotten the commit if `publish` is killed between that call and its copy, and its epochs do not identify the transaction before Kafka 4.0. An aborted transaction still needs the read. Two such publishers then wait, and say so, until an operator aborts one transaction. No consumer can see a marker's type beyond the last stable offset.
 - **Test.** `PublishTimeoutTest.aRepairNeedsNeitherTheRunThatCommittedNorAReadableOutput`.
+  `PublishTimeoutTest.twoPublishersRepairCommitsThatTheCoordinatorHasForgotten` is expected to fail.

@@ -14,4 +14,4 @@ It is not known which change, if any, explains the difference. No backlog transf
   The source could send a segment as backlog at once if it has already sent a later span of the same streams.
 - `OfferBuffer.releaseLogged` took 21% of the backup's loop, and pushing arrivals 16%.
 
-**Test.** None. `JoinedBacklogTest` covers only a source that was cut off.
+**Test.** `JoinedBacklogTest.historyBesideLiveRowsTravelsAsBacklog`, which is expected to fail: all of 1,000 old segments arrive as live ones. It shows the first lead, not the delay.

@@ -1,6 +1,6 @@
 # U61: The effect of SELECTs on live queries was unmeasured
 
-Status: ruled out for SELECT; the replay of overlapping large segments was not examined
+Status: ruled out for SELECT; open for the replay of overlapping large segments
 
 Listed by a model that read the manual and the journal.
 
@@ -13,3 +13,6 @@ Each of those repeated an aggregate over the whole table, so that both slots of 
 | 734, 800, 697 | 0, 0, 0 | 264, 300, 315 | 2.82, 2.87, 2.72 |
 
 No promise was broken, so nothing was changed. The full rate was not measured.
+
+**Replay.** Each step reads every entry that overlaps it whole, and the number of steps grows with the input too.
+`WideRowStepTest.replayOfOverlappingSegmentsReadsALinearNumberOfBytes`, which is expected to fail, counts the bytes read from a simulated disk.

@@ -3,17 +3,22 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -30,12 +35,15 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.metrics.KafkaMetric;
+import org.apache.kafka.common.metrics.MetricsReporter;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code publish} that is stopped before its first record, or suspended until Kafka has aborted its transaction. */
 @Timeout(120)
@@ -351,6 +359,128 @@ class PublishTimeoutTest extends SingleNodeFixture {
         assertThat(readFirstValues("blocked")).hasSize(1);
     }
 
+    /** The first publisher lacks its marker in the output topic, and the second in the state topic. */
+    @Test
+    @ExpectedToFail(value = "N2364", withExceptions = AssertionError.class)
+    void twoPublishersRepairCommitsThatTheCoordinatorHasForgotten() throws Exception {
+        createTable("shared", 1);
+        broker.createTopic("shared", 1);
+        runCommand("ingest", "shared", writeFile("1,1,10"), "--close").assertSuccess();
+        Path configFile = Files.writeString(
+                directory.resolve("shared.properties"),
+                Files.readString(broker.getConfigFile()) + "fetch.max.wait.ms=10\nmetric.reporters="
+                        + FetchCountReporter.class.getName() + "\n");
+        List<String> ids = List.of("shared_first", "shared_second");
+        List<Callable<CommandResult>> publishers = new ArrayList<>();
+        for (String id : ids) {
+            publishers.add(() -> runCommand(
+                    "publish",
+                    "shared_rows",
+                    "--topic=shared",
+                    "--transactional-id",
+                    id,
+                    "--kafka-config",
+                    configFile));
+            publishers.getLast().call().assertSuccess();
+            waitForState(id, TransactionState.COMPLETE_COMMIT);
+        }
+        broker.close();
+        List<ByteBuffer> outputBatches = readBatches("shared");
+        outputBatches.remove(1);
+        writeBatches("shared", outputBatches);
+        List<ByteBuffer> stateBatches = readBatches("shared.australis-state");
+        while (!getProducerIdAndEpoch(stateBatches.getLast()).equals(getProducerIdAndEpoch(outputBatches.get(1)))) {
+            stateBatches.removeLast();
+        }
+        writeBatches("shared.australis-state", stateBatches);
+        broker.crashAndRestart();
+        for (String id : ids) {
+            // The effect of a publisher that is killed before its repair.
+            try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", id))) {
+                producer.initTransactions();
+            }
+        }
+
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<CommandResult>> results =
+                    publishers.stream().map(executor::submit).toList();
+            try {
+                while (!results.stream().allMatch(Future::isDone)) {
+                    assertThat(FetchCountReporter.countBlockedConsumers())
+                            .as("blocked consumers")
+                            .isLessThan(2);
+                    Thread.sleep(20);
+                }
+                for (Future<CommandResult> result : results) {
+                    result.get().assertSuccess();
+                }
+            } finally {
+                executor.shutdownNow();
+            }
+        }
+    }
+
+    /** Detects a blocked read by its number of fetches, which does not depend on the machine's speed. */
+    public static final class FetchCountReporter implements MetricsReporter {
+        private static final int MAX_FETCH_COUNT = 200;
+        private static final List<KafkaMetric> FETCH_COUNTS = new CopyOnWriteArrayList<>();
+
+        static long countBlockedConsumers() {
+            return FETCH_COUNTS.stream()
+                    .filter(metric -> (double) metric.metricValue() > MAX_FETCH_COUNT)
+                    .count();
+        }
+
+        @Override
+        public void init(List<KafkaMetric> metrics) {}
+
+        @Override
+        public void metricChange(KafkaMetric metric) {
+            if (metric.metricName().name().equals("fetch-total")) {
+                FETCH_COUNTS.add(metric);
+            }
+        }
+
+        @Override
+        public void metricRemoval(KafkaMetric metric) {
+            FETCH_COUNTS.remove(metric);
+        }
+
+        @Override
+        public void configure(Map<String, ?> settings) {}
+
+        @Override
+        public void close() {}
+    }
+
+    private static ByteBuffer getProducerIdAndEpoch(ByteBuffer batch) {
+        int producerIdOffset = 43;
+        return batch.slice(producerIdOffset, Long.BYTES + Short.BYTES);
+    }
+
+    private static Path getLogFile(String topic) {
+        return directory.resolve("kafka/data/" + topic + "-0/" + "0".repeat(20) + ".log");
+    }
+
+    private static List<ByteBuffer> readBatches(String topic) throws IOException {
+        byte[] bytes = Files.readAllBytes(getLogFile(topic));
+        List<ByteBuffer> batches = new ArrayList<>();
+        for (int start = 0, end; start < bytes.length; start = end) {
+            end = start + Long.BYTES + Integer.BYTES + ByteBuffer.wrap(bytes).getInt(start + Long.BYTES);
+            batches.add(ByteBuffer.wrap(bytes).slice(start, end - start));
+        }
+        return batches;
+    }
+
+    private static void writeBatches(String topic, List<ByteBuffer> batches) throws IOException {
+        try (FileChannel file =
+                FileChannel.open(getLogFile(topic), StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+            for (ByteBuffer batch : batches) {
+                file.write(batch.duplicate());
+            }
+        }
+    }
+
     private static Object[] createPublishCommand(String name) {
         return new Object[] {
             "publish",
@@ -381,17 +511,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
     private static void truncateLogs(Map<String, Integer> batchCountsByTopic) throws Exception {
         broker.close();
         for (Map.Entry<String, Integer> entry : batchCountsByTopic.entrySet()) {
-            Path log = directory.resolve("kafka/data/" + entry.getKey() + "-0/" + "0".repeat(20) + ".log");
-            ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(log));
-            int size = 0;
-            for (int batch = 0; batch < entry.getValue(); batch++) {
-                int end = size + Long.BYTES + Integer.BYTES + bytes.getInt(size + Long.BYTES);
-                if (entry.getValue() == ALL_BUT_LAST_BATCH && end == bytes.limit()) {
-                    break;
-                }
-                size = end;
-            }
-            Files.write(log, Arrays.copyOf(bytes.array(), size));
+            List<ByteBuffer> batches = readBatches(entry.getKey());
+            int batchCount = entry.getValue() == ALL_BUT_LAST_BATCH ? batches.size() - 1 : entry.getValue();
+            writeBatches(entry.getKey(), batches.subList(0, batchCount));
         }
         broker.crashAndRestart();
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quiet source in another region is cut off from all members (N817). */
 class JoinedBacklogTest {
@@ -53,6 +54,50 @@ class JoinedBacklogTest {
         assertThat(ViewReads.readRows(cluster.findView(cluster.getMember(2).getName()), BEGINNING, END)
                         .rowCount())
                 .isEqualTo(28);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N817", withExceptions = AssertionError.class)
+    void historyBesideLiveRowsTravelsAsBacklog() {
+        long historyEnd = 1000 * TICK;
+        cluster.network.heal();
+        cluster.world.runFor(historyEnd + 2 * SECOND);
+        List<CompletableFuture<Void>> outcomes = new ArrayList<>(List.of(sendTick(historyEnd)));
+        cluster.await(outcomes.getFirst());
+        ArrivalRecorder recorder = new ArrivalRecorder(new ArrayList<>());
+        cluster.findView(cluster.getMember(1).getName()).addObserver(recorder);
+
+        for (long from = 0; from < historyEnd; from += TICK) {
+            outcomes.add(sendTick(from));
+        }
+        outcomes.add(sendTick(historyEnd + TICK));
+        outcomes.forEach(cluster::await);
+        cluster.world.runFor(SECOND);
+
+        assertThat(recorder.startTimes().stream()
+                        .filter(from -> from < historyEnd)
+                        .count())
+                .as("history segments that started a deadline")
+                .isZero();
+        assertThat(recorder.startTimes()).contains(historyEnd + TICK);
+    }
+
+    private record ArrivalRecorder(List<Long> startTimes) implements PartitionView.Observer {
+        @Override
+        public void onArrival(PartitionView.LiveArrival arrival) {
+            startTimes.add(arrival.span().from());
+        }
+
+        @Override
+        public void onCommit() {}
+
+        @Override
+        public void onDiscard() {}
+    }
+
+    private CompletableFuture<Void> sendTick(long from) {
+        return site.sender.send(
+                IngestCluster.listStreamNames(0), from, from + TICK, site.generateRows(from, from + TICK));
     }
 
     private TestSite createIsolatedSite() {

@@ -36,6 +36,7 @@ public final class SimulatedDisk {
     private long maxSyncNanos = 2 * Timestamps.MILLISECOND;
     private long writeQueueNanos;
     private long evictedByteCount;
+    private long readByteCount;
     private long lastCompletionTime;
     private int powerLossCount;
     private boolean corrupted;
@@ -103,6 +104,10 @@ public final class SimulatedDisk {
     /** Returns the total length of the calls of {@link Storage#evictCachedBytes}, which have no other effect. */
     public long getEvictedByteCount() {
         return evictedByteCount;
+    }
+
+    public long getReadByteCount() {
+        return readByteCount;
     }
 
     public boolean isHung() {
@@ -432,6 +437,7 @@ public final class SimulatedDisk {
         public void read(long position, byte[] target, int offset, int length) {
             storage.chargeCall(length);
             requireOpen().read(position, target, offset, length);
+            readByteCount += length;
             readCache.recordRead(path, content, position, length);
         }
 

@@ -86,6 +86,33 @@ class WideRowStepTest {
         assertThat(rows.rowCount()).isEqualTo(streamCount);
     }
 
+    @Test
+    @ExpectedToFail(value = "U61", withExceptions = AssertionError.class)
+    void replayOfOverlappingSegmentsReadsALinearNumberOfBytes() {
+        // Four times the input gives a ratio of 4 if the cost is linear, and of 16 if it is quadratic.
+        assertThat(measureReplayBytes(40_000)).isLessThan(6 * measureReplayBytes(10_000));
+    }
+
+    /** Returns the bytes that a replay reads from the disk, for 60 overlapping segments with values of {@code textLength}. */
+    private static long measureReplayBytes(int textLength) {
+        SimulatedWorld world = new SimulatedWorld(1);
+        Schema schema = new Schema(List.of(new Field("ts", DataType.TIMESTAMP), new Field("text", DataType.VARCHAR)));
+        int streamCount = 60;
+        PartitionStore store = createStore(world, schema, streamCount);
+        for (int index = 0; index < streamCount; index++) {
+            store.append(createSegment(schema, index, 0, "x".repeat(textLength), false), null, PartitionView.NO_ORIGIN);
+        }
+        store.commit(store.getLog().getLastIndex());
+
+        long startBytes = world.getProcess("node").getDisk().getReadByteCount();
+        for (long from = 0, to; from < SEGMENT_ROW_COUNT; from = to) {
+            to = store.getView().findStepEnd(from, SEGMENT_ROW_COUNT, Capacities.DEFAULT.stepRowCount());
+            Batch _ = world.await(ViewReads.readCommittedRows(store.getView(), from, to), 60 * Timestamps.SECOND)
+                    .get();
+        }
+        return world.getProcess("node").getDisk().getReadByteCount() - startBytes;
+    }
+
     private static PartitionStore createStore(SimulatedWorld world, Schema schema, int streamCount) {
         PartitionStore store = new PartitionStore(
                 world.addProcess("node", "region").start(),
