@@ -30,7 +30,7 @@ final class AgentFaultScenario implements AutoCloseable {
     private static final int MAX_LAG_MILLIS = 700;
     private static final String EXPECTED_ERRORS =
             "was truncated or rewritten|cannot listen|created again|no longer has the records|topic '\\w+' does not exist";
-    private static final String BAD_ROW_ERRORS = "column 'n'|the row is late|is sending to stream|Connection reset";
+    private static final String BAD_ROW_ERRORS = "column 'n'|the row is late|is sending to stream";
 
     private enum Boundary {
         DISORDER,
@@ -283,7 +283,8 @@ final class AgentFaultScenario implements AutoCloseable {
                         .orElse("");
                 assertThat(error)
                         .as("the error of an agent with exit code %s", agent.waitForExit())
-                        .containsPattern(EXPECTED_ERRORS + "|" + BAD_ROW_ERRORS);
+                        .containsPattern(EXPECTED_ERRORS + "|" + BAD_ROW_ERRORS
+                                + (input.resetsConnections() ? "|Connection reset" : ""));
                 skipsBadRows |= input.isReplayable()
                         && Pattern.compile(BAD_ROW_ERRORS).matcher(error).find();
             }

@@ -42,6 +42,11 @@ interface AgentInput extends Closeable {
         return false;
     }
 
+    /** Returns whether {@link #interruptProducer} resets a connection, which may stop the agent. */
+    default boolean resetsConnections() {
+        return false;
+    }
+
     /** Returns whether {@code line} goes to one of {@code count} connections or partitions. */
     private static boolean isSentTo(String line, int index, int count) {
         return line.startsWith(MARKER) || Math.floorMod(line.hashCode(), count) == index;

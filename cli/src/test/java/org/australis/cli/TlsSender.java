@@ -71,6 +71,11 @@ final class TlsSender implements AgentInput {
     }
 
     @Override
+    public boolean resetsConnections() {
+        return true;
+    }
+
+    @Override
     public void close() {
         executor.shutdownNow();
     }

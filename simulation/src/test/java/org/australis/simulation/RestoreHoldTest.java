@@ -58,7 +58,8 @@ class RestoreHoldTest {
         restoreNodes(nodes);
 
         assertThat(script.world.tryRunUntil(
-                        () -> nodes.stream().anyMatch(node -> acceptsSecret(node, OPERATOR_SECRET)), 30 * SECOND))
+                        () -> nodes.stream().anyMatch(node -> acceptsSecret(node, OPERATOR_SECRET, Role.ADMIN)),
+                        30 * SECOND))
                 .isFalse();
         assertThat(releaseCluster()).isTrue();
     }
@@ -139,22 +140,19 @@ class RestoreHoldTest {
                 .createToken(
                         new Principal("operator", Role.ADMIN, List.of(), BearerToken.hashSecret(OPERATOR_SECRET))));
         script.world.runFor(2 * SECOND);
-        assertThat(nodes).allMatch(node -> acceptsSecret(node, OPERATOR_SECRET));
+        assertThat(nodes).allMatch(node -> acceptsSecret(node, OPERATOR_SECRET, Role.ADMIN));
         backups = nodes.stream().map(node -> node.getDisk().copy()).toList();
     }
 
     private boolean acceptsToken(SimulatedProcess node) {
-        return acceptsSecret(node, SECRET);
+        return acceptsSecret(node, SECRET, Role.READ);
     }
 
-    private boolean acceptsSecret(SimulatedProcess node, String secret) {
+    private boolean acceptsSecret(SimulatedProcess node, String secret, Role role) {
         try {
-            return script.cluster
-                    .getEndpoint(node.getName())
-                    .authenticator()
-                    .authenticateClient(secret)
-                    .tokenHash()
-                    .equals(BearerToken.hashSecret(secret));
+            Principal principal =
+                    script.cluster.getEndpoint(node.getName()).authenticator().authenticateClient(secret);
+            return principal.role() == role && principal.tokenHash().equals(BearerToken.hashSecret(secret));
         } catch (AustralisException _) {
             return false;
         }

@@ -62,11 +62,11 @@ class TentativeHistoryTest {
         assertThat(findVersionAge(2, 40)).isLessThan(2 * 40 + 10);
     }
 
-    /** Returns the age in seconds of the version of the newest row, after 6 times the lag. */
+    /** Returns the age in seconds of the version of the newest row, after 6 times the lag and at least 65 s. */
     private double findVersionAge(int parallelism, int lagSeconds) {
         createCatalogue();
         RecordReader reader = script.createQuery("matches", "parallelism = " + parallelism, TEMPORAL_JOIN);
-        int endSecond = 6 * lagSeconds;
+        int endSecond = Math.max(65, 6 * lagSeconds);
         runSeconds(0, endSecond, second -> {
             script.sendSecond(1, second);
             if (second >= lagSeconds) {
