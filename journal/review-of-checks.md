@@ -199,6 +199,7 @@ Checked by a model that wrote none of these changes.
 
 Checked by a model that wrote none of these changes. It read every changed line of an existing test, invariant or checker. It ran `StallTest`, `ClusterSamplerTest` and
 the tests that it changed, but not `OverloadSimulationTest` or the planted bugs. Nobody else has checked its own changes.
+This section partly describes tests of features that main [no longer has](recovered-work.md).
 
 ### Weaker
 
@@ -247,3 +248,37 @@ Of the ids that were to be fixed by stopping, only N427 is listed. N860 is what 
 `theBlockOfARotationIsFilledByBothFiles` killed its agent as soon as the record had the rows. In one run the agent had not stored the acknowledgement, so the next command resent
 the block and filled the hole that the test expects. The test now also waits for the agent's acknowledgement, as `ingestAndRestore` does. Its assertions are unchanged.
 A tester, a model, read the change and accepts it: the wait only establishes the test's premise, that the restore loses acknowledged rows, and weakens no assertion.
+
+## From 322e186d to dc41ea85
+
+Checked by a model that wrote none of these changes. It read the changed and deleted lines of the tests, invariants and checkers of 322e186d and 1b0787af.
+It ran `AgentFaultTest`, `ReleasedDataTest`, `RestoreHoldTest` and `TentativeHistoryTest`, but no overload or lifecycle seed and no planted bug. Nobody else has checked its three restorations.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `AgentFaultScenario` accepts an agent that stops with "Connection reset" | Only `TlsSender` resets a connection, but every input accepted the error, and a replayable one then skipped bad rows. **Restored** for the other inputs. |
+| `temporalJoinGetsNewVersionsWhileTheyLag` runs for 30 s, not 65 | Versions that stopped arriving after 11 s passed. **Restored.** |
+| `RestoreHoldTest` compares a token's hash instead of its role | **Restored:** it compares both. |
+| `RequestMemoryTest.queriesAndViewsBeyondTheLimitsAreRefused` has a timeout of 900 s, not 180 | **Weaker, and accepted.** Its assertions are the same, and none is about time. The author's times show no slowdown since 322e186d, but a sixfold one would now pass. The loop that 5,000 idle queries saturate is not fixed. |
+| `ReleasedDataTest` accepts 0 recovered segments if the spool has a capture | **Weaker for the new archive of 322e186d, and accepted.** The three older ones have no capture. The records must still equal the offline results, so a lost segment fails. One run counted 1 segment; the stated race was not reproduced. |
+| `RetentionTest`, `QueryReplacementTest` and `QueryIdentityTest` wait 60 s longer for trimming | **Weaker by 60 s, and accepted.** The former bounds required N2041, and the addition is exactly one lease. |
+| `raisedReadLimitAppliesToOneConnectionAndIsNeverLowered` and a case of `SessionMessengerTest` replace the read-limit test of 1b0787af | **Weaker, and accepted.** They check the exact limits, but no test shows that one poll reads more. That depended on the kernel's receive buffer (U45). |
+| `Stall` and `ClusterSampler` (N933) | **Weaker,** as the section on a15aac9a says. Both exemptions are still wider than needed. |
+| The expected failures of N460 and N461 | Seeds 101 and 107 now require every budget, which is stricter. **Seed 115 has one marker for both bugs,** so it stays an expected failure if one is fixed. Any other failed check fails it. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `OverloadSimulationTest` | Stricter: its seven schedules with listed failures require every budget. No budget or cost model changed. K19 has no expected failure left. |
+| `QueryDriver` waits until a gap with retained input is filled | Stricter: such a gap used to be accepted. The earlier checks apply to the last read, so they no longer see a gap that closes during the wait. |
+| `--from=boundary` in `SpooledRowsTest`, `AgentRestartTest` and `generate.py`; a last marker in `RestoredClusterTest` | The same assertions. The former commands relied on a span without a proof (N2065, N2068), so users' equal commands change too. |
+| `OutageTrackerTest`; `rollbackReportsThatAChangeStays` | They required U2 and U22. The new values are exact, and an error replaces the warning. |
+| `LateStatementTest` and `erasedReplicaIsNoSurvivorWhileItsPeerIsSilent` set a trim limit | The same assertions. The first relied on N2005, and no longer reaches the limit through retention. |
+| The cases of the hold after a reboot in `RestoreHoldTest` | Deleted with that hold (N2343). N860 has the expected failure of 322e186d again. |
+| `test_rows_of_a_replacement_that_is_not_yet_stable_are_kept` | Its input has the new field `query_id`, and it must pass. |
+| The rest of `AgentFaultTest`; `ListenCommandTest`, `PartitionReaderTest`; the former expected failures of N424, N920 and U16 | Stricter. |
+| `BacklogTransferTest`, `BufferMemoryTest`, `Placement` | As in the section on a15aac9a. |
+| The other tests and the test kit | New signatures, fields, query ids, ports and cases. The new simulated delays are 0 by default. |
