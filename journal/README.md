@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, the options, the measurements and what failed. Each file in [bugs](bugs) begins with an id, such as
-`N12` or `K3`, and describes one bug: who found it, its cause, its fix and its test. The [known issues](../docs/known-issues.md) list the open ones.
+`N12` or `K3`, and describes one bug: who found it, its cause, its fix and its test. The [known issues](../README.md#known-issues) list the open ones.
 
 | File | Decision |
 |---|---|

@@ -118,3 +118,16 @@ Each scale target ran once on 36 nodes, and none gave a result:
 | `--query-count 2000 --heap 1g` | Refused: `a cluster has at most 2000 views` |
 | `--streams-per-site 500 --heap 1g` | N994 |
 | `--rate 4000000 --heap 2g` | All input was acknowledged, but 8 subscriptions were still not stable 54 s after the load. The verification exceeded the run's time limit. |
+
+## After the fixes of wrong rows and memory
+
+Alternating 60 s storms on 36 nodes, with seeds 52001 to 52003, on a virtual machine that ran nothing else. All passed the gate. The last column is how long its cores waited for their host.
+ffc8918b has the [recovered fixes](recovered-work.md) without the operators' tuning, and the fixes of N2001 to N2101. The runs do not separate their costs.
+
+| Build | Late rows | Worst, s | Correction, s | Healthy cores | MB/s | p99 stable, ms | Wait, s |
+|---|---|---|---|---|---|---|---|
+| 322e186d | 0; 134; 372 | 2.4; 3.5; 4.5 | 15.3; 19.3; 23.8 | 7.1 to 7.9 | 77 to 79 | 617; 554; 1,167 | 10; 23; 508 |
+| ffc8918b | 0; 2,758; 182 | 2.2; 27.4; 4.2 | 11.5; 48.5; 13.9 | 6.3 to 6.9 | 71 to 74 | 497; 503; 490 | 5; 840; 127 |
+
+The bad run coincides with the longest wait, but was not traced, so a regression is not ruled out. In all six runs the fullest heap had 240 or 241 MiB after a collection, of 256.
+The late rows of 322e186d's second run and ffc8918b's third were all `transient_alert`, due within about 2 s of each other.
