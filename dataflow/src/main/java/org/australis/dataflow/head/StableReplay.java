@@ -190,7 +190,7 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
                             || (!isBlocked(from)
                                     && isBehind(from, minBacklogDuration)
                                     && from < findBacklogEnd()
-                                    && findOpenWindowStarts().allMatch(start -> start > from)));
+                                    && isBeforeOpenWindows(from)));
         }
         long probeTime = Timestamps.add(from, minBacklogDuration);
         // The lane's own first read skips the time before the first row, which jobs would have to search.
@@ -200,6 +200,7 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
                 && getNowNanos() >= retryNanos
                 && hasBacklog(from, findMinInitialBacklog())
                 && !isBlocked(from)
+                && isBeforeOpenWindows(from)
                 && !union.findCoverage(probeTime, probeTime + 1).unbuffered().isEmpty();
     }
 
@@ -282,6 +283,10 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
     private boolean isInOpenWindows() {
         return findOpenWindowStarts()
                 .allMatch(start -> start <= getState().getLane().getCursor());
+    }
+
+    private boolean isBeforeOpenWindows(long time) {
+        return findOpenWindowStarts().allMatch(start -> start > time);
     }
 
     /** Returns where each scan warms up for the committed frontier. A job reads from there, however short its span. */
