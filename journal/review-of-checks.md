@@ -249,7 +249,7 @@ Of the ids that were to be fixed by stopping, only N427 is listed. N860 is what 
 the block and filled the hole that the test expects. The test now also waits for the agent's acknowledgement, as `ingestAndRestore` does. Its assertions are unchanged.
 A tester, a model, read the change and accepts it: the wait only establishes the test's premise, that the restore loses acknowledged rows, and weakens no assertion.
 
-## From 322e186d to dc41ea85
+## From 322e186d to 91b677f6
 
 Checked by a model that wrote none of these changes. It read the changed and deleted lines of the tests, invariants and checkers of 322e186d and 1b0787af.
 It ran `AgentFaultTest`, `ReleasedDataTest`, `RestoreHoldTest` and `TentativeHistoryTest`, but no overload or lifecycle seed and no planted bug. Nobody else has checked its three restorations.
@@ -272,7 +272,7 @@ It ran `AgentFaultTest`, `ReleasedDataTest`, `RestoreHoldTest` and `TentativeHis
 
 | Change | Verdict |
 |---|---|
-| `OverloadSimulationTest` | Stricter: its seven schedules with listed failures require every budget. No budget or cost model changed. K19 has no expected failure left. |
+| `OverloadSimulationTest` | Stricter: its seven schedules with listed failures require every budget. No budget or cost model changed. |
 | `QueryDriver` waits until a gap with retained input is filled | Stricter: such a gap used to be accepted. The earlier checks apply to the last read, so they no longer see a gap that closes during the wait. |
 | `--from=boundary` in `SpooledRowsTest`, `AgentRestartTest` and `generate.py`; a last marker in `RestoredClusterTest` | The same assertions. The former commands relied on a span without a proof (N2065, N2068), so users' equal commands change too. |
 | `OutageTrackerTest`; `rollbackReportsThatAChangeStays` | They required U2 and U22. The new values are exact, and an error replaces the warning. |
