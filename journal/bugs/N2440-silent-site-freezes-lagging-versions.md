@@ -6,4 +6,4 @@ Status: open
 - **Symptom.** The versions of a temporal join lag by 5 s, and another site is silent. After 30 s, the rows that arrive within `max_delay` have a version that is 34 s old. A trailing lane revises each about 7 s later.
 - **Cause.** `StalenessTimer` refreshes the foremost lane only from the stable lane, which stands still in an outage.
 - **Not tried.** Measuring the staleness against the nearest trailing lane too, and forking from that.
-- **Test.** None.
+- **Test.** `TentativeHistoryTest.temporalJoinGetsLaggingVersionsWhileAnotherSiteIsSilent` is expected to fail.

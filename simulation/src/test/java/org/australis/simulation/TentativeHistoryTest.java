@@ -62,6 +62,25 @@ class TentativeHistoryTest {
         assertThat(findVersionAge(2, 40)).isLessThan(2 * 40 + 10);
     }
 
+    @Test
+    @ExpectedToFail(value = "N2440", withExceptions = AssertionError.class)
+    void temporalJoinGetsLaggingVersionsWhileAnotherSiteIsSilent() {
+        createCatalogue();
+        script.createStream(ScriptedCluster.READINGS, 2);
+        RecordReader reader = script.createQuery("matches", "parallelism = 1", TEMPORAL_JOIN);
+        runSeconds(0, 65, second -> {
+            script.sendSecond(1, second);
+            if (second < 15) {
+                script.sendSecond(2, second);
+            }
+            if (second >= 5) {
+                script.sendSecond(3, second - 5);
+            }
+        });
+
+        assertThat(65 - Objects.requireNonNull(findNewestValue(reader))).isLessThan(2 * 5 + 10);
+    }
+
     /** Returns the age in seconds of the version of the newest row, after 6 times the lag and at least 65 s. */
     private double findVersionAge(int parallelism, int lagSeconds) {
         createCatalogue();
