@@ -110,6 +110,25 @@ class LaggingRecordTest {
         assertThat(status.recordReachable()).isFalse();
     }
 
+    /** The replica in r3 has lost nothing that it had delivered itself, but that is less than its peer has delivered and lost. */
+    @Test
+    void intactReplicaDoesNotProveTheEndWhileItsRestartedPeerRecovers() {
+        RecordReader reader = script.createQuery("q", "regions = 'r2,r3'", "SELECT amount FROM readings");
+        script.commitSegment(1, 0, 10, new Reading(5, 5));
+        script.world.runFor(15 * SECOND);
+        List<String> replicas = script.cluster.listReplicas("q", -1);
+        script.world.getProcess(replicas.getLast()).crash();
+        script.commitSegment(1, 10, 20, new Reading(15, 15));
+        script.waitUntilStable(reader, 20);
+
+        restartAllButOneMember();
+
+        QueryStatus status = fetchStatus("r2");
+        assertThat(status.fragments()).hasSize(2);
+        assertThat(status.stableFrontier()).isEqualTo(10 * SECOND);
+        assertThat(status.recordReachable()).isFalse();
+    }
+
     @Test
     void streamIsNotReportedAsPausedByAMemberWhoseCheckpointLacksItsResumption() {
         script.commitSegment(1, 0, 10);

@@ -52,11 +52,13 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
             if (time < version.span().to() && !precedesLaterOutput) {
                 return new RecordFrontier(
                         time,
-                        includesDeliveredOutput(snapshot, version, outputs, confirmedFrontiers, time)
-                                && (reachableNodes.containsAll(version.listOutputNodes())
-                                        || outputs.stream().anyMatch(FragmentStatus::finished)
-                                        || (!reachableNodes.isEmpty()
-                                                && includesSilentOutput(snapshot, version, confirmedFrontiers, time))),
+                        outputs.stream().anyMatch(output -> output.finished() && output.frontierFinal())
+                                || (includesDeliveredOutput(snapshot, version, outputs, confirmedFrontiers, time)
+                                        && (reachableNodes.containsAll(version.listOutputNodes())
+                                                || outputs.stream().anyMatch(FragmentStatus::finished)
+                                                || (!reachableNodes.isEmpty()
+                                                        && includesSilentOutput(
+                                                                snapshot, version, confirmedFrontiers, time)))),
                         describeFailure(snapshot, version),
                         listLiveNodes(snapshot, version, outputs, confirmedFrontiers));
             }
@@ -106,18 +108,30 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
             List<FragmentStatus> outputs,
             Map<List<String>, Long> confirmedFrontiers,
             long time) {
-        if (outputs.stream().anyMatch(FragmentStatus::frontierFinal)) {
+        if (areAllFinal(version, outputs)) {
             return true;
         }
         RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
         if (recordEnd != null) {
             return time >= recordEnd.end();
         }
-        if (outputs.stream().allMatch(FragmentStatus::hasStopped)) {
+        // A drain that has not failed may still compute delivered output again.
+        if (outputs.stream().allMatch(FragmentStatus::hasStopped)
+                && (DrainEntry.find(snapshot, version) == null
+                        || !describeFailure(snapshot, version).isEmpty())) {
             return time > version.computeRecordStart()
                     || outputs.size() >= version.listOutputNodes().size();
         }
-        return hasReachedInput(snapshot, version, confirmedFrontiers, time);
+        return includesSilentOutput(snapshot, version, confirmedFrontiers, time);
+    }
+
+    /** A final frontier says nothing about the output that a present peer has delivered and lost. */
+    private static boolean areAllFinal(QueryEntry version, List<FragmentStatus> outputs) {
+        return outputs.stream()
+                .filter(FragmentStatus::frontierFinal)
+                .map(FragmentStatus::node)
+                .toList()
+                .containsAll(version.listOutputNodes());
     }
 
     /** Returns whether a replica that has not answered, and may run beyond a split, cannot have passed {@code outputs}. */
@@ -134,7 +148,7 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
             QueryEntry version,
             List<FragmentStatus> outputs,
             Map<List<String>, Long> confirmedFrontiers) {
-        return outputs.size() < version.listOutputNodes().size()
+        return !areAllFinal(version, outputs)
                         && streamKeys(QueryStreams.find(snapshot, version), version)
                                 .allMatch(confirmedFrontiers::containsKey)
                 ? outputs.stream()
