@@ -42,6 +42,9 @@ final class ReplicaStore {
     private final Storage storage;
     private final String outputEndPath;
     private long savedOutputEnd = Timestamps.BEGINNING;
+    /** The start of the first output that the last call of {@link #save} has chosen. */
+    private long plannedRetainedFrom = Timestamps.BEGINNING;
+
     private boolean closed;
 
     private ReplicaStore(Storage storage, FragmentId id) {
@@ -96,6 +99,11 @@ final class ReplicaStore {
         return savedOutputEnd;
     }
 
+    /** Returns the start of the first output, after the trim that a checkpoint in progress can no longer take back. */
+    long computeRetainedFrom() {
+        return Math.max(plannedRetainedFrom, outputs.getFirst().getRetainedFrom());
+    }
+
     /** Makes the logs and then their {@code end} durable. Calls must not overlap each other or {@link #save}. */
     CompletableFuture<Void> saveOutputEnd(long end) {
         return writeAfterOutputs(
@@ -112,6 +120,7 @@ final class ReplicaStore {
     CompletableFuture<Boolean> save(Checkpoint checkpoint) {
         List<Long> retainedFrom = checkpoint.retainedFrom();
         long cursor = checkpoint.cursor();
+        plannedRetainedFrom = retainedFrom.getFirst();
         return writeAfterOutputs(checkpointFile, checkpoint).thenApply(written -> {
             if (savedOutputEnd != Timestamps.BEGINNING && savedOutputEnd <= cursor) {
                 storage.delete(outputEndPath);

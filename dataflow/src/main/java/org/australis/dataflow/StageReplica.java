@@ -184,7 +184,7 @@ final class StageReplica {
                 feed.getStableFrontier(),
                 feed.getLiveFrontier(),
                 Math.min(damageStart, capturer.getDurableEnd()),
-                feed.getRetainedFrom(),
+                store.computeRetainedFrom(),
                 status.missing(),
                 state.stableState().getStateBytes(),
                 state.stableState().getErrorCount(),
