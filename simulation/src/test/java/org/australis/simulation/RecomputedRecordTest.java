@@ -32,6 +32,9 @@ class RecomputedRecordTest {
                 SELECT window_start AS ts, COUNT(*) AS row_count
                 FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY window_start, window_end""";
 
+    private static final String CREATE_EARLY_STREAM =
+            "CREATE STREAM '2' INTO readings WITH (region = 'r1', start = 'earliest')";
+
     private final ScriptedCluster script = new ScriptedCluster(
             1,
             new Topology(3, 2, 1),
@@ -104,15 +107,23 @@ class RecomputedRecordTest {
         assertThat(reader.getStableRows()).hasSize(30).isEqualTo(originalReader.getStableRows());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE STREAM '2' INTO readings WITH (region = 'r1', start = '1970-01-01T00:01:00Z')"})
+    void lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputed(String laterStatement) {
+        assertThat(readDamagedRecordWithoutStoredEnd(laterStatement).formatStableValues())
+                .isEqualTo(listExpectedValues(0));
+    }
+
     @Test
     @ExpectedToFail(value = "N248", withExceptions = AssertionError.class)
-    void lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputed() {
-        assertThat(readDamagedRecordWithoutStoredEnd().getStableRows()).hasSize(30);
+    void lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputedBesideAnotherStream() {
+        assertThat(readDamagedRecordWithoutStoredEnd(CREATE_EARLY_STREAM).getStableRows())
+                .hasSize(30);
     }
 
     @Test
     void readerOfAQueryThatAnEarlierReleaseDroppedGetsEveryRowOrTheGap() {
-        RecordReader reader = readDamagedRecordWithoutStoredEnd();
+        RecordReader reader = readDamagedRecordWithoutStoredEnd(CREATE_EARLY_STREAM);
 
         assertThat(reader.getFailure())
                 .containsPattern(reader.getStableRows().size() == 30 ? "was dropped" : "has a gap.*retained from 1970");
@@ -225,7 +236,7 @@ class RecomputedRecordTest {
         }
     }
 
-    private RecordReader readDamagedRecordWithoutStoredEnd() {
+    private RecordReader readDamagedRecordWithoutStoredEnd(String laterStatement) {
         createQuery(2);
         sendSeconds(60);
         script.cluster.executeSql("DROP QUERY q");
@@ -235,6 +246,9 @@ class RecomputedRecordTest {
                 RecordEndEntry.KIND,
                 RecordEndEntry.formatName(script.cluster.getCatalog().get(QueryEntry.KIND, "q")));
         script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+        if (!laterStatement.isEmpty()) {
+            script.cluster.executeSql(laterStatement);
+        }
 
         damageRecord(0);
         RecordReader reader = script.subscribe("q", BEGINNING);

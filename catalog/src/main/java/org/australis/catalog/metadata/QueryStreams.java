@@ -85,14 +85,22 @@ public record QueryStreams(List<Scan> scans) {
 
     /** Returns the names that pass {@link #createNameFilter}, or null if every name does. */
     public static @Nullable Set<String> findEligibleNames(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
-        RecordEndEntry recordEnd = query.repair() != null && !query.continuesFailedVersion()
-                ? RecordEndEntry.findByVersionId(snapshot, query.repair().versionId())
-                : null;
-        if (recordEnd == null) {
+        QueryEntry.Repair repair = query.repair();
+        if (repair == null || query.continuesFailedVersion()) {
             return null;
         }
+        RecordEndEntry recordEnd = RecordEndEntry.findByVersionId(snapshot, repair.versionId());
+        if (recordEnd == null
+                && snapshot.list(QueryEntry.KIND).stream()
+                        .noneMatch(version -> version.id() == repair.versionId() && !version.holdsInput(snapshot))) {
+            return null;
+        }
+        // Without a stored count, a repair is created only if the first stream is enough.
         return snapshot.get(TableEntry.KIND, query.plan().scans().get(scanIndex).table()).streams().stream()
-                .limit(recordEnd.streamCounts().get(scanIndex))
+                .limit(
+                        recordEnd == null
+                                ? 1
+                                : Math.max(1, recordEnd.streamCounts().get(scanIndex)))
                 .map(TableEntry.Stream::name)
                 .collect(Collectors.toSet());
     }

@@ -37,6 +37,12 @@ public record RecordEndEntry(long end, long maxEnd, List<Integer> streamCounts, 
         return snapshot.find(KIND, Long.toString(versionId));
     }
 
+    /** Returns whether {@code version} has released its input, and it is not stored which streams existed then. */
+    public static boolean lacksStreamCounts(CatalogSnapshot snapshot, QueryEntry version) {
+        RecordEndEntry recordEnd = find(snapshot, version);
+        return recordEnd == null ? !version.holdsInput(snapshot) : recordEnd.streamCounts.contains(0);
+    }
+
     public static String formatName(QueryEntry version) {
         return Long.toString(version.id());
     }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionSpan;
@@ -16,6 +17,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.LostRecordHandler;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.statement.StartOption;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -132,7 +134,7 @@ public final class RecordRecomputer implements LostRecordHandler {
     private static @Nullable Span findRecomputableSpan(CatalogDraft draft, QueryEntry version, Span lostSpan) {
         long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft);
         if ((version.isRepair() && !version.continuesFailedVersion())
-                || !hasKnownStreams(draft.getSnapshot(), version)
+                || !hasKnownStreams(draft.getSnapshot(), version, lostSpan.to())
                 || (earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan()))) {
             return null;
         }
@@ -150,11 +152,30 @@ public final class RecordRecomputer implements LostRecordHandler {
         return repairSpans.findGaps(from, to).stream().findFirst().orElse(null);
     }
 
-    /** Returns false if an earlier release has stopped {@code version}, and so has not stored which streams it read. */
-    private static boolean hasKnownStreams(CatalogSnapshot snapshot, QueryEntry version) {
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
-        return recordEnd == null
-                ? version.holdsInput(snapshot)
-                : !recordEnd.streamCounts().contains(0);
+    /**
+     * Returns whether it is certain which streams the output before {@code to} has read. An earlier release did not store that when it
+     * stopped a version. Output of one table that ends at a finite time has read its first stream, but any other may be later.
+     */
+    private static boolean hasKnownStreams(CatalogSnapshot snapshot, QueryEntry version, long to) {
+        if (!RecordEndEntry.lacksStreamCounts(snapshot, version)) {
+            return true;
+        }
+        long end = Math.min(to, version.span().to());
+        List<String> tables = version.plan().scans().stream()
+                .map(QueryPlan.Scan::table)
+                .distinct()
+                .toList();
+        if (end == Timestamps.END || tables.size() != 1) {
+            return false;
+        }
+        List<TableEntry.Stream> streamsBeforeEnd = QueryStreams.find(snapshot, version).scans().stream()
+                .flatMap(scan -> scan.streams().stream())
+                .filter(stream -> stream.start() < end)
+                .distinct()
+                .toList();
+        return !streamsBeforeEnd.isEmpty()
+                && streamsBeforeEnd.equals(snapshot.get(TableEntry.KIND, tables.getFirst())
+                        .streams()
+                        .subList(0, 1));
     }
 }
