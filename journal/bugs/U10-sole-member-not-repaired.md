@@ -1,9 +1,15 @@
-# U10: A resend does not repair a damaged entry of a sole ingest member
+# U10: A resend did not repair a damaged entry that no member has
 
-Status: open
+Status: fixed
 
-Known from [the limits of N401](N401-sole-member-damage.md), and reproduced in the simulation. The only copy is damaged, which is outside the fault model. Readers get an error that names the gap, so nothing is silent.
+Known from [the limits of N401](N401-sole-member-damage.md), and reproduced in the simulation. The only copy of an entry was damaged, and an identical resend got `trimmed`.
 
-**Not built.** The resend would have to become the entry at its old index, after a comparison with the digest in the chunk's index, and the queries that have passed the gap would have to repair it.
+**Cause.** The salvage keeps only the intact entries, so the log had no digest to compare the resend with.
 
-**Test.** `DamagedSoleMemberTest.identicalResendRepairsTheEntry` is expected to fail.
+**Fix.** The damaged file is kept, and its index has the span, row count and digest of each entry. If a resend cannot be compared and no holder has the entries, the primary reads that index.
+It stores each part of the resend that equals a lost entry at its old index. The entry's term must be the committed one, since files of replaced entries have the same suffix.
+Other members copy it, and `ALTER QUERY ... RESUME` recomputes the gap of a record. No format changes.
+
+**What cannot be repaired.** Without an intact index, as when a restart finds damage in the unsealed chunk, nothing is left to compare with. A resend must cover the rows of a whole entry.
+
+**Tests.** `DamagedSoleMemberTest.identicalResendRepairsTheEntry` and `.resendWithOtherRowsRepairsNothing`.

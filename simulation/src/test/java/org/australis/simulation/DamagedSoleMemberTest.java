@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster of one node, whose newest chunk is damaged in the segment of second 4. */
 class DamagedSoleMemberTest {
@@ -56,16 +58,49 @@ class DamagedSoleMemberTest {
                 .anyMatch(blocker -> blocker.detail().contains("ALTER TABLE readings FORCE RECOVERY IN REGION 'r1'"));
     }
 
-    @Test
-    @ExpectedToFail(value = "U10", withExceptions = AssertionError.class)
-    void identicalResendRepairsTheEntry() {
+    @ParameterizedTest
+    @CsvSource({"4, 5, false", "2, 8, true"})
+    void identicalResendRepairsTheEntry(int fromSecond, int toSecond, boolean restarts) {
         createQuery();
         script.world.runFor(60 * SECOND);
+        if (restarts) {
+            script.restartNodes();
+            script.world.runFor(10 * SECOND);
+        }
 
-        CompletableFuture<?> resend = script.sendSegment(1, 4, 5, new ScriptedCluster.Reading(4, 4));
+        CompletableFuture<?> resend = script.sendSegment(
+                1,
+                fromSecond,
+                toSecond,
+                IntStream.range(fromSecond, toSecond)
+                        .mapToObj(second -> new ScriptedCluster.Reading(second, second))
+                        .toArray(ScriptedCluster.Reading[]::new));
         script.world.runFor(10 * SECOND);
 
         assertThat(resend).isCompleted();
+        script.restartNodes();
+        script.cluster.executeSql("ALTER QUERY amounts RESUME");
+        script.world.runFor(60 * SECOND);
+        RecordReader reader = script.subscribe("amounts", 0);
+        script.waitUntilStable(reader, 10);
+        assertThat(reader.formatStableValues())
+                .isEqualTo(IntStream.range(0, 10)
+                        .mapToObj(second -> "[" + (double) second + "]")
+                        .toList());
+    }
+
+    @Test
+    void resendWithOtherRowsRepairsNothing() {
+        createQuery();
+        script.world.runFor(60 * SECOND);
+
+        CompletableFuture<?> resend = script.sendSegment(1, 4, 5, new ScriptedCluster.Reading(4, 7));
+        script.world.runFor(60 * SECOND);
+
+        assertThat(resend).isCompletedExceptionally();
+        RecordReader reader = script.subscribe("amounts", 0);
+        script.world.runFor(60 * SECOND);
+        assertThat(reader.getFailure()).contains("gap");
     }
 
     private RecordReader createQuery() {

@@ -44,6 +44,10 @@ public final class Sequencer {
         if (outcome != null && outcome.code() != AustralisException.Code.TRIMMED) {
             return outcome;
         }
+        if (outcome != null && member.tryRestoreEntries(source)) {
+            return new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "the primary is restoring damaged entries from the segment");
+        }
         List<StreamSpan> gaps = logged.findGaps(segment.streams(), segment.from(), segment.to());
         for (StreamSpan gap : gaps) {
             AustralisException refusal = checkGap(primary, segment, gap);

@@ -10,9 +10,15 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.Chunk;
+import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.LogGap;
+import org.australis.ingest.log.LostSegment;
+import org.australis.ingest.state.StreamSpan;
 import org.australis.ingest.store.DiskSpace;
+import org.australis.ingest.store.SegmentRows;
+import org.australis.protocol.source.LogOutline;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.TrafficClass;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +39,7 @@ final class HistoryCopier implements PeerSession.Handler {
 
     private final Replica replica;
     private final EntryLog log;
+    private final String directory;
     private final String temporaryPath;
 
     /** Those of {@link #triedHolders} that lack every gap of {@link #request}. */
@@ -51,6 +58,10 @@ final class HistoryCopier implements PeerSession.Handler {
     /** The last request that no holder could serve. */
     private @Nullable Request exhaustedRequest;
 
+    /** The gaps for which {@link #lostSegments} has been read. */
+    private List<LogGap> lostGaps = List.of();
+
+    private List<LostSegment> lostSegments = List.of();
     private long retentionStart = Timestamps.BEGINNING;
     private long chunkEndIndex;
     private long deadlineNanos;
@@ -63,6 +74,7 @@ final class HistoryCopier implements PeerSession.Handler {
     HistoryCopier(Replica replica, String directory) {
         this.replica = replica;
         log = replica.store.getLog();
+        this.directory = directory;
         temporaryPath = directory + "/history.tmp";
         messageTimeoutNanos = replica.timeouts.getStallNanos();
     }
@@ -80,6 +92,57 @@ final class HistoryCopier implements PeerSession.Handler {
 
     boolean isStoring() {
         return storing;
+    }
+
+    /**
+     * Starts to store entries that no holder has, if {@code resend} has exactly their rows, and returns whether it did. One call stores one
+     * run of consecutive entries.
+     */
+    boolean tryRestoreEntries(SegmentRows resend) {
+        if (closed || !isComplete() || replica.getDiskSpace() != DiskSpace.AMPLE) {
+            return false;
+        }
+        LogOutline outline = replica.store.getCommitted().getOutline();
+        if (!createRequest().gaps().equals(lostGaps)) {
+            lostGaps = createRequest().gaps();
+            lostSegments = LostSegment.readSegments(replica.endpoint.storage(), directory, lostGaps, outline);
+        }
+        Chunk run = null;
+        for (LostSegment lost : lostSegments) {
+            EncodedEntry entry =
+                    run == null || lost.index() == run.getEndIndex() ? findEntry(lost.segment(), resend) : null;
+            if (entry != null && lost.index() >= replica.getTrimmedEndIndex()) {
+                if (run == null) {
+                    disconnect();
+                    run = Chunk.create(
+                            replica.endpoint.storage(), temporaryPath, lost.index(), lost.priorRowsEnd(), outline);
+                    chunk = run;
+                }
+                run.append(entry);
+            }
+        }
+        if (run != null) {
+            LOG.info(
+                    "A resend has restored the entries {} to {} of {}",
+                    run.getFirstIndex(),
+                    run.getEndIndex() - 1,
+                    replica.getEntry().id());
+            storeChunk(run);
+        }
+        return run != null;
+    }
+
+    /** Returns the part of {@code resend} that equals {@code lost}, or null. */
+    private @Nullable EncodedEntry findEntry(LogEntry.Segment lost, SegmentRows resend) {
+        LogEntry.Segment extent = resend.segment();
+        if (extent.from() > lost.firstRowTime()
+                || extent.to() < lost.rowsEnd()
+                || !extent.streams().intersects(lost.streams())) {
+            return null;
+        }
+        SegmentRows part =
+                resend.cut(new StreamSpan(lost.streams(), lost.from(), lost.to()), replica.store.getColumns());
+        return part.segment().equals(lost) ? part.encoded() : null;
     }
 
     /** Starts a transfer if one is needed, or abandons one that has stalled. */

@@ -16,6 +16,7 @@ import org.australis.core.batch.Batch;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
+import org.australis.ingest.store.SegmentRows;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
@@ -117,6 +118,11 @@ public final class Member {
     /** Returns whether this copy has every retained entry that any holder has. */
     public boolean isHistoryComplete() {
         return historyCopier.isComplete();
+    }
+
+    /** See {@link HistoryCopier#tryRestoreEntries}. */
+    public boolean tryRestoreEntries(SegmentRows resend) {
+        return historyCopier.tryRestoreEntries(resend);
     }
 
     /** Returns the term of the primary that this backup has just heard from, or {@link Term#NONE}. */
