@@ -11,6 +11,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.storage.RestoreMarkers;
 import org.australis.core.storage.SyncedRange;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
@@ -96,6 +97,7 @@ final class ChunkDirectory {
             }
 
             removeOverlaps(chunks);
+            removeReplacedChunks(chunks, checkpointIndex, isInCheckpoint);
         } catch (AustralisException | UncheckedIOException exception) {
             chunks.forEach(Chunk::unload);
             throw exception;
@@ -187,6 +189,29 @@ final class ChunkDirectory {
             laterIndexes.add(firstIndex, laterIndexes.isEmpty() ? Long.MAX_VALUE : endIndex);
         }
         chunks.sort(Comparator.comparingLong(Chunk::getFirstIndex));
+    }
+
+    /** Only a file-by-file copy has such chunks. The search reads every index, so an empty file records that it has found none. */
+    private void removeReplacedChunks(
+            List<Chunk> chunks, long checkpointIndex, Predicate<LogEntry.Segment> isInCheckpoint) {
+        List<String> markers = RestoreMarkers.listMarkers(storage);
+        String checkedPath = path + "/checked-" + Integer.toHexString(markers.hashCode());
+        if (markers.isEmpty() || storage.exists(checkedPath) || chunks.stream().noneMatch(ReplacedChunks::lacksTerms)) {
+            return;
+        }
+        List<Chunk> replacedChunks = ReplacedChunks.findChunks(chunks, checkpointIndex, isInCheckpoint);
+        for (Chunk chunk : replacedChunks) {
+            chunk.unload();
+            chunks.remove(chunk);
+            UnrepairedFiles.addFile(
+                    storage,
+                    chunk.getPath(),
+                    AustralisException.corrupt(
+                            "its segments contradict the checkpoint or another chunk, so a later term may have replaced them"));
+        }
+        if (replacedChunks.isEmpty()) {
+            storage.open(checkedPath).close();
+        }
     }
 
     /** Replaces a sealed and damaged chunk by unsynced chunks of its intact entries. On a full disk it throws, and changes nothing. */

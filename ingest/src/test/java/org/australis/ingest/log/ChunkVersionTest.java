@@ -13,6 +13,7 @@ import org.australis.core.io.Environment;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.storage.RestoreMarkers;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
@@ -21,6 +22,8 @@ import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unsealed chunk of format version 1, whose records have no {@link EntryHeader}. */
@@ -169,6 +172,29 @@ class ChunkVersionTest {
                 index -> index == 3 ? EncodedEntry.encode(new LogEntry.TermStart(LATER_TERM)) : createEntry(index));
 
         assertThat(openLogAfterTermStart(3).findChunkStart(ENTRY_COUNT + 1)).isZero();
+    }
+
+    /** The new term has shifted the resent segments by {@code shift}: the second chunk then repeats one, or has one that never committed. */
+    @ParameterizedTest
+    @CsvSource({"0, 8, 5", "1, 8, 0", "0, 7, 0"})
+    void chunkOfARestoredCopyIsNotUsedIfItsSegmentsAreContradicted(
+            int shift, long committedEnd, long expectedChunkStart) {
+        writeSecondChunk();
+        environment.storage().delete(PATH);
+        writeChunk(
+                PATH,
+                1,
+                index -> index == 3
+                        ? EncodedEntry.encode(new LogEntry.TermStart(LATER_TERM))
+                        : createEntry(index > 3 ? index + shift : index));
+        environment.storage().open(RestoreMarkers.DIRECTORY + "/1").close();
+        LogOutline checkpoint = new LogOutline(List.of(new LogPosition(LATER_TERM, 3)), 2 * ENTRY_COUNT);
+
+        EntryLog log = new EntryLog(
+                environment, "log", 1 << 20, checkpoint, BEGINNING, segment -> segment.to() <= committedEnd, null);
+
+        assertThat(log.findChunkStart(1)).isOne();
+        assertThat(log.findChunkStart(ENTRY_COUNT + 1)).isEqualTo(expectedChunkStart);
     }
 
     private void writeSecondChunk() {
