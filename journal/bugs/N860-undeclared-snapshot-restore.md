@@ -1,29 +1,33 @@
 # N860: An undeclared restore of volume snapshots accepts revoked tokens
 
-Status: open
+Status: open where no fix is possible; fixed elsewhere
 
 - **Found by** the developer of the [hold](../restored-copies.md#the-hold-n801), a model.
 - **Symptom.** All nodes reboot with volume snapshots, and nobody adds a restore marker. The cluster is not held, and accepts the tokens that were revoked after the snapshots.
-- **Test.** `RestoreHoldTest.undeclaredSnapshotRestoreAcceptsNoRevokedToken`, which is expected to fail.
 
-## Counterexample
+## Fixed: some node remembers the revocation
 
-Written by a model. A second model has checked it.
+One machine has not rebooted, or one snapshot is later than the revocation. If that node was no voter, or another voter claimed a current disk, its knowledge was ignored.
 
-| History | Events | Right outcome |
-|---|---|---|
-| 1 | All machines lose power at T, and boot. | Accept the token. This is within the fault model. |
-| 2 | Snapshots are taken at T, the token is revoked, and all machines boot from the snapshots. | Refuse it. |
+The catalog now lists the last 256 revocations, and each node copies them to its boot memory. A node refuses every token that its copy or its boot memory lists, from its start on. Each process also reports them
+to a voter once, which revokes them again for all nodes. Nothing is held, so a node that returns after `force-vote` stops nothing.
 
-**To the remedy, a hold after a restore.** Every disk and every memory is equal in both. Evidence would have to come from outside the cluster, which is what the marker is.
+Test: `RestoreHoldTest.undeclaredRestoreRepeatsARevocationThatAnyNodeRemembers`.
 
-**To stopping.** A hold after every reboot of all voters does not close it for admin tokens: an admin token releases the hold, and the cluster cannot tell which one was revoked.
-It would close it for the other roles. That was rejected, since an unattended observatory would then send no alert after a power cut, nor a single node after a reboot, until an operator came.
-This part is a choice, not an impossibility.
+## Open: no node does
+
+Every snapshot precedes the revocation, and every machine has rebooted. Written by a model:
+
+1. History A: at time T all machines lose power. They boot at time U.
+2. History B: at T all volumes are snapshotted, and then token K is revoked. All machines boot from the snapshots at U, with no marker.
+3. A snapshot is what a power loss leaves, and a boot erases all memory. So at U, every disk, memory and clock is equal in A and B.
+4. After U, let the only client be one that presents K, and let the network behave equally. Then every node does the same in both.
+5. In A, K must be accepted without an operator: the cluster promises to continue after a reboot of all machines, and not to be held. So K is accepted in B.
+
+By step 4, no witness among the clients helps. The same argument covers a node that remembers but is down or cut off. Only state outside the machines can tell A from B, which is what the marker is.
+
+`RestoreHoldTest.rebootOfAllNodesNeedsNoRelease` is history A. `undeclaredSnapshotRestoreAcceptsNoRevokedToken` is B, and is expected to fail.
 
 ## The hold that was built and undone
 
-A later change did stop: after a reboot of all voters, tokens without the admin role were refused until `nodes release`. It is in commit 1b0787af. The test above passed with it, but admin tokens and
-cut-off nodes still accepted a revoked token, and every power loss stopped all input and output ([N2343](N2343-reboot-hold-stops-cluster.md)).
-
-The cluster promises to continue without a hold after a reboot of all machines. A boot from snapshots has the same state, so no fix can keep that promise.
+After a reboot of all voters, commit 1b0787af refused tokens without the admin role until `nodes release`. That gave up step 5: every power loss stopped all input and output ([N2343](N2343-reboot-hold-stops-cluster.md)).

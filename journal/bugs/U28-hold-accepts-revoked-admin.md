@@ -1,16 +1,17 @@
-# U28: The hold after a restore accepted revoked admin tokens
+# U28: A revoked admin token could release the hold after a restore
 
-Status: open, narrowed
+Status: fixed
 
-Known from the manual, and reproduced in the simulation. An admin token that was revoked after the backup could run statements and release the hold.
+Known from the manual, and reproduced in the simulation. An admin token that was revoked after the backup could release the hold, and create further tokens that outlast a repeated revocation.
 
-**Narrowed.** During the hold, and on a restored node that has not reached the leader, only the token of the nodes' `admin.token.sha256` is accepted. That file is not part of a backup, and an operator can replace it without any token.
+**Cause.** Every token that the cluster knew was from before the restore.
 
-**Remains.** If that very token was revoked after the backup and the file was not replaced, it works again. So do the credentials of a removed node.
+**Fix.** Each voter that sees a hold issues a new admin token, and writes it to `restore.token` in its data directory. Only such a token releases the hold or creates tokens during it. It can also revoke `admin`.
+The voters issue it, and not the `restore` command, so that copies and declared snapshots get it too. Of the older tokens, only `admin.token` is accepted.
 
-**Not built.** A token that `restore` issues. The command runs once per machine, so each node would have to add its token to the catalog, and the operator would have to fetch one. Restores from snapshots run no command at all.
-Replacing `admin.token` in `restore` would end the agents that use it, which continue by themselves today.
+**Why `admin.token` still runs statements.** The manual promises that an admin token sees the hold in `status` and repeats the lost statements. That it works until its revocation is repeated is the stated
+condition of any restore, as for removed nodes. An operator who replaces that file before the start has no such window, and a node that [remembers the revocation](N860-undeclared-snapshot-restore.md) refuses it.
 
-**Cost.** Other admin tokens wait for the release.
+**Cost.** In a deployment, the operator fetches the file from a voter's machine. The catalog has a new kind of entry, which earlier releases ignore.
 
-**Tests.** `RestoreHoldTest.restoredClusterDoesNotAcceptARevokedAdminToken`. `restoredClusterDoesNotAcceptTheRevokedTokenOfItsDirectory` is expected to fail.
+**Tests.** `RestoreHoldTest.revokedTokenOfTheDirectoryNeitherReleasesTheHoldNorOutlastsItsRepeatedRevocation`, `.tokenOfAnEarlierHoldDoesNotReleaseALaterOne` and `.restoredClusterDoesNotAcceptARevokedAdminToken`.

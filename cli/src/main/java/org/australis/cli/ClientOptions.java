@@ -30,10 +30,14 @@ final class ClientOptions extends ClusterOptions {
 
     /** Connects as {@code clientName}, which is the SOCKS5 user name under WAN emulation. */
     AustralisClient connect(String clientName) {
+        return connect(clientName, readToken());
+    }
+
+    AustralisClient connect(String clientName, String token) {
         ClusterDirectory directory = getDirectory();
         String clientRegion =
                 region != null ? region : directory.readConfig().listRegions().getFirst();
-        return AustralisClient.connect(directory, clientRegion, clientName, readToken());
+        return AustralisClient.connect(directory, clientRegion, clientName, token);
     }
 
     String readToken() {

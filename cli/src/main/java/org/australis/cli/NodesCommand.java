@@ -110,8 +110,15 @@ final class NodesCommand {
             description = "Let a cluster that was restored from a backup accept input and all tokens again."
                     + " First repeat the statements, token revocations and node removals since the backup.")
     void releaseCluster(@Mixin ClientOptions cluster) {
-        try (AustralisClient client = cluster.connect("client")) {
-            printProgress(client.releaseCluster() ? "The cluster is released." : "The cluster is not held.");
+        HeldClusterCall<Boolean> release = HeldClusterCall.runCall(cluster, AustralisClient::releaseCluster);
+        printProgress(release.result() ? "The cluster is released." : "The cluster is not held.");
+        if (release.result() && release.voter() != null) {
+            try (AustralisClient client = cluster.connect("client")) {
+                client.revokeToken(NodeMethods.formatRestoreTokenName(release.voter()));
+            }
+        } else if (release.result()) {
+            printProgress(
+                    "Its restore.token is still an admin token. Revoke it with another one; 'australis token list' has its name.");
         }
     }
 

@@ -53,7 +53,9 @@ final class RestoreCommand implements Callable<Integer> {
         ClusterRestore restore = new ClusterRestore(directory);
         restore.restoreNodes(cluster.getDirectory(), selectedNodes);
         output.println("Restored " + String.join(", ", selectedNodes) + " from the " + restore.describeBackup() + ".");
-        output.println("Once all nodes are restored, start them and run 'australis nodes release'.");
+        output.println(
+                "Once all nodes are restored, start them and run 'australis nodes release'. Unless its cluster directory"
+                        + " has a voter's data, give it that voter's restore.token with --token-file.");
         if (!restore.listPauseStatements().isEmpty()) {
             output.println("Queries wait for each stream that was paused, until you resume it or run its statement:");
             restore.listPauseStatements().forEach(output::println);

@@ -72,20 +72,26 @@ final class TokenCommand {
         if (outputFile != null && Files.exists(outputFile)) {
             throw new AustralisException(AustralisException.Code.CONFLICT, outputFile + " already exists");
         }
-        try (AustralisClient client = cluster.connect("client")) {
-            String token = client.createToken(
-                    options.name,
-                    Role.valueOf(options.role.name()),
-                    options.sites.stream().map(String::strip).distinct().toList());
-            if (outputFile == null) {
-                spec.commandLine().getOut().println(token);
-            } else {
-                try {
-                    SecretFiles.writeSecret(outputFile, token + "\n");
-                } catch (IOException exception) {
+        String token = HeldClusterCall.runCall(
+                        cluster,
+                        client -> client.createToken(
+                                options.name,
+                                Role.valueOf(options.role.name()),
+                                options.sites.stream()
+                                        .map(String::strip)
+                                        .distinct()
+                                        .toList()))
+                .result();
+        if (outputFile == null) {
+            spec.commandLine().getOut().println(token);
+        } else {
+            try {
+                SecretFiles.writeSecret(outputFile, token + "\n");
+            } catch (IOException exception) {
+                try (AustralisClient client = cluster.connect("client")) {
                     client.revokeToken(options.name);
-                    throw exception;
                 }
+                throw exception;
             }
         }
     }

@@ -17,6 +17,7 @@ import org.australis.catalog.placement.LatencyMonitor;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.catalog.placement.ReplicaReplacer;
 import org.australis.catalog.raft.CatalogVoter;
+import org.australis.catalog.security.RestoreTokens;
 import org.australis.catalog.security.TokenService;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.storage.FileFormats;
@@ -48,6 +49,7 @@ public final class ClusterNode {
     private final ReplicatedCatalog catalog;
     private final RegionTopology topology;
     private final TokenService tokens;
+    private final RestoreTokens restoreTokens;
     private final IngestService ingest;
     private final FragmentHost fragments;
     private @Nullable StoredData storedData;
@@ -65,6 +67,7 @@ public final class ClusterNode {
         this.catalog = new ReplicatedCatalog(endpoint);
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.tokens = new TokenService(endpoint, catalog);
+        this.restoreTokens = new RestoreTokens(endpoint, catalog);
         this.ingest = new IngestService(endpoint, catalog, topology);
         this.fragments =
                 new FragmentHost(endpoint, catalog, ingest, new RecordRecomputer(endpoint.scheduler(), catalog));
@@ -87,6 +90,7 @@ public final class ClusterNode {
                                         createReplicaReport(isWritable, voter != null && voter.isVoting())))
                 .start();
         tokens.start();
+        restoreTokens.start();
         catalog.start(this::listVotersByDistance);
         ingest.start();
         fragments.start();
@@ -132,6 +136,11 @@ public final class ClusterNode {
     /** Completes when this node first runs or reads a scan. */
     public CompletableFuture<Void> awaitFirstScan() {
         return fragments.awaitFirstScan();
+    }
+
+    /** See {@link RestoreTokens#awaitToken}. */
+    public CompletableFuture<String> awaitRestoreToken() {
+        return restoreTokens.awaitToken();
     }
 
     public void setAdminTokenHash(String tokenHash) {

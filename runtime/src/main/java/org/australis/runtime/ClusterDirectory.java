@@ -34,6 +34,11 @@ public record ClusterDirectory(Path path) {
         return path.resolve("nodes").resolve(nodeName);
     }
 
+    /** Returns the file of the token that {@code voter} issues after a restore of all nodes. */
+    public Path getRestoreTokenFile(String voter) {
+        return getDataDirectory(voter).resolve("restore.token");
+    }
+
     /** Returns whether the directory has a {@code cluster.yaml}. */
     public boolean exists() {
         return Files.exists(getConfigFile());

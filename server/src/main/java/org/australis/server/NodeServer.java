@@ -41,9 +41,10 @@ public final class NodeServer implements AutoCloseable {
     private NodeServer(
             ClusterConfig config,
             String nodeName,
-            ClusterCredentials credentials,
+            ClusterDirectory directory,
             @Nullable TlsContext tls,
             ProcessEnvironment process) {
+        ClusterCredentials credentials = directory.getCredentials();
         ClusterConfig.Node node = config.getNode(nodeName);
         InetSocketAddress httpAddress = ListenAddresses.parseHttpAddress(node);
         String nodeToken = credentials.readNodeToken(config);
@@ -55,6 +56,7 @@ public final class NodeServer implements AutoCloseable {
                 .join();
         ClusterNode clusterNode =
                 process.compute(() -> startClusterNode(process, endpoint)).join();
+        RestoreTokenWriter.writeWhenIssued(clusterNode.awaitRestoreToken(), directory.getRestoreTokenFile(nodeName));
         client = AustralisClient.attach(process, endpoint);
         NodeMetrics metrics = new NodeMetrics(process, clusterNode);
 
@@ -84,7 +86,7 @@ public final class NodeServer implements AutoCloseable {
                 ProcessEnvironment.startNode(config, nodeName, directory.getDataDirectory(nodeName), tls);
         try {
             new AddressReloader(directory, process).start();
-            return new NodeServer(config, nodeName, directory.getCredentials(), tls, process);
+            return new NodeServer(config, nodeName, directory, tls, process);
         } catch (RuntimeException exception) {
             process.close();
             throw exception instanceof CompletionException ? Futures.unwrapError(exception) : exception;

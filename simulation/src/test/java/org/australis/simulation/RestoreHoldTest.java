@@ -1,12 +1,14 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
+import org.australis.core.storage.RestoreMarkers;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.Role;
@@ -14,6 +16,8 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token is valid in the backups of all nodes. */
@@ -65,19 +69,76 @@ class RestoreHoldTest {
     }
 
     @Test
-    @ExpectedToFail(value = "U28", withExceptions = AssertionError.class)
-    void restoredClusterDoesNotAcceptTheRevokedTokenOfItsDirectory() {
+    void revokedTokenOfTheDirectoryNeitherReleasesTheHoldNorOutlastsItsRepeatedRevocation() {
+        nodes.forEach(node -> node.getEnvironment()
+                .storage()
+                .open(RestoreMarkers.DIRECTORY + "/declared")
+                .sync(() -> {}));
         createOperatorTokenAndBackups();
         var _ = script.cluster.getAdmin().revokeToken("admin");
         script.world.runFor(2 * SECOND);
+        nodes.forEach(SimulatedProcess::powerOff);
         restoreNodes(nodes);
         script.world.runFor(10 * SECOND);
+        AdminClient formerAdmin = new AdminClient(script.cluster.createClient("former-admin", "r1"));
 
-        CompletableFuture<?> release =
-                new AdminClient(script.cluster.createClient("former-admin", "r1")).releaseCluster();
-        script.world.runFor(10 * SECOND);
+        assertThatThrownBy(() -> script.cluster.await(formerAdmin.releaseCluster()))
+                .hasMessageContaining("restore.token");
+        assertThatThrownBy(() -> script.cluster.await(formerAdmin.createToken(
+                        new Principal("copy", Role.ADMIN, List.of(), BearerToken.hashSecret("copy-secret")))))
+                .hasMessageContaining("restore.token");
 
-        assertThat(release).isNotCompleted();
+        AdminClient operator = script.connectWithRestoreToken();
+        script.cluster.await(operator.revokeToken("admin"));
+        assertThat(script.cluster.await(operator.releaseCluster()).wasHeld()).isTrue();
+        assertThat(script.cluster.await(operator.listTokens()).tokens())
+                .extracting(Principal::name)
+                .containsExactly(
+                        "operator",
+                        "reader",
+                        "restore-" + script.cluster.getConfig().catalogVoters().getFirst());
+    }
+
+    @Test
+    void tokenOfAnEarlierHoldDoesNotReleaseALaterOne() {
+        script.cluster.executeSql("CREATE TABLE lost (ts TIMESTAMP(6))");
+        restoreNodes(nodes);
+        AdminClient earlierOperator = script.connectWithRestoreToken();
+        script.world.runFor(5 * SECOND);
+        backups = nodes.stream().map(node -> node.getDisk().copy()).toList();
+        assertThat(script.cluster.await(earlierOperator.releaseCluster()).wasHeld())
+                .isTrue();
+        restoreNodes(nodes);
+
+        CompletableFuture<?> release = earlierOperator.releaseCluster();
+        script.world.runFor(30 * SECOND);
+
+        assertThat(release).isCompletedExceptionally();
+        assertThat(releaseCluster()).isTrue();
+    }
+
+    /** One node has a later snapshot than the others, or its machine has not rebooted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undeclaredRestoreRepeatsARevocationThatAnyNodeRemembers(boolean keepsBootMemory) {
+        revokeToken();
+        SimulatedProcess witness = nodes.stream()
+                .filter(node -> !script.cluster.getConfig().catalogVoters().contains(node.getName()))
+                .findFirst()
+                .orElseThrow();
+        nodes.stream()
+                .filter(node -> !(keepsBootMemory && node.equals(witness)))
+                .forEach(SimulatedProcess::powerOff);
+        nodes.stream()
+                .filter(node -> keepsBootMemory || !node.equals(witness))
+                .forEach(node -> node.restoreDisk(backups.get(nodes.indexOf(node))));
+        nodes.forEach(SimulatedProcess::restart);
+        // The copy of the witness may have versions that the catalog has lost.
+        script.cluster.getCatalogChecker().recordRestore();
+
+        assertThat(script.world.tryRunUntil(() -> acceptsToken(witness), 15 * SECOND))
+                .isFalse();
+        assertThat(nodes).noneMatch(this::acceptsToken);
     }
 
     @Test
@@ -125,7 +186,7 @@ class RestoreHoldTest {
     }
 
     private boolean releaseCluster() {
-        return script.cluster.await(script.cluster.getAdmin().releaseCluster()).wasHeld();
+        return script.releaseCluster();
     }
 
     private void restoreNodes(List<SimulatedProcess> restoredNodes) {

@@ -79,7 +79,7 @@ class RestoreTimeTest {
         restoreNodesAfter(() -> script.cluster.executeSql("CREATE TABLE lost" + definition), nodes);
 
         script.cluster.executeSql("CREATE TABLE lost" + definition);
-        script.cluster.await(script.cluster.getAdmin().releaseCluster());
+        script.releaseCluster();
         script.cluster.executeSql("CREATE TABLE later" + definition);
         script.createStream("lost", 2);
         script.createStream("later", 3);
@@ -123,7 +123,7 @@ class RestoreTimeTest {
 
         assertThatThrownBy(() -> script.cluster.executeSql(statement)).hasMessageContaining("send those rows again");
 
-        script.cluster.await(script.cluster.getAdmin().releaseCluster());
+        script.releaseCluster();
         script.commitSegment(1, 0, 5, new ScriptedCluster.Reading(1, 1));
         script.cluster.executeSql(statement);
     }

@@ -142,7 +142,7 @@ class RestoredPauseTest {
         listProcesses().forEach(stopAction);
         listProcesses().forEach(SimulatedProcess::restart);
         script.world.runFor(20 * SECOND);
-        script.cluster.await(script.cluster.getAdmin().releaseCluster());
+        script.releaseCluster();
     }
 
     /** A node reads it at its next start. */

@@ -11,16 +11,20 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.client.RowBuffer;
+import org.australis.client.admin.AdminClient;
 import org.australis.client.source.SourceSender;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Futures;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.australis.transport.Endpoint;
+import org.australis.transport.Endpoints;
 
 /**
  * A simulated cluster whose input the test sends row by row. Stream n is in region rn and has its own source process.
@@ -154,5 +158,26 @@ final class ScriptedCluster {
     void restartNodes() {
         listNodeNames().forEach(name -> world.getProcess(name).powerOff());
         listNodeNames().forEach(name -> world.getProcess(name).restart());
+    }
+
+    /** Returns a client with the token that the first voter issues during a hold. */
+    AdminClient connectWithRestoreToken() {
+        SimulatedProcess process =
+                world.addProcess("restorer-" + world.listProcesses().size(), "r1");
+        String token = cluster.await(
+                cluster.getNode(cluster.getConfig().catalogVoters().getFirst()).awaitRestoreToken());
+        return new AdminClient(Endpoints.createClient(
+                process.getName(), process.getRegion(), cluster.getConfig(), process.start(), token));
+    }
+
+    /** Returns whether the cluster was held. */
+    boolean releaseCluster() {
+        cluster.await(cluster.getNode(listNodeNames().getFirst()).getCatalog().submit(Transaction.create()));
+        boolean isHeld = !cluster.getNode(listNodeNames().getFirst())
+                .getCatalog()
+                .describeRestoreHold()
+                .isEmpty();
+        return cluster.await((isHeld ? connectWithRestoreToken() : cluster.getAdmin()).releaseCluster())
+                .wasHeld();
     }
 }

@@ -22,7 +22,8 @@ public final class Authenticator {
     private static final long NO_CATALOG = -1;
     private static final int MAX_FOREIGN_TOKEN_COUNT = 10_000;
 
-    private record Tokens(long catalogVersion, Map<String, Principal> principalsByHash, String refusal) {}
+    private record Tokens(
+            long catalogVersion, Map<String, Principal> principalsByHash, String refusal, List<String> exemptHashes) {}
 
     private final @Nullable String nodeTokenHash;
     private volatile Principal initialAdmin;
@@ -31,7 +32,7 @@ public final class Authenticator {
     private final Set<BearerToken> foreignTokens = ConcurrentHashMap.newKeySet();
 
     private @Nullable Supplier<CompletableFuture<?>> synchronizer;
-    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of(), "");
+    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of(), "", List.of());
     private volatile Set<String> removedNodes = Set.of();
     private volatile boolean ownNodeRemoved;
 
@@ -61,17 +62,18 @@ public final class Authenticator {
 
     /** Replaces the valid tokens. Call it on the event loop. */
     public void setTokens(long catalogVersion, List<Principal> principals) {
-        setTokens(catalogVersion, principals, "");
+        setTokens(catalogVersion, principals, "", List.of());
     }
 
-    /** Unless {@code refusal} is empty, every token but {@code admin.token}, which no backup contains, gets UNAVAILABLE with that message. */
-    public void setTokens(long catalogVersion, List<Principal> principals, String refusal) {
+    /** Unless {@code refusal} is empty, every token but {@code admin.token} and those of {@code exemptHashes} gets UNAVAILABLE with that message. */
+    public void setTokens(long catalogVersion, List<Principal> principals, String refusal, List<String> exemptHashes) {
         Tokens previous = tokens;
         tokens = new Tokens(
                 catalogVersion,
                 principals.stream()
                         .collect(Collectors.toMap(Principal::tokenHash, principal -> principal, (first, _) -> first)),
-                refusal);
+                refusal,
+                exemptHashes);
         if (previous.principalsByHash().values().stream().anyMatch(this::isRevoked)) {
             revocationListeners.forEach(Runnable::run);
         }
@@ -123,7 +125,10 @@ public final class Authenticator {
         Tokens current = tokens;
         BearerToken token = BearerToken.parse(tokenText);
         Principal principal = current.principalsByHash().get(token.hash());
-        if (principal != null && !current.refusal().isEmpty() && !principal.equals(initialAdmin)) {
+        if (principal != null
+                && !current.refusal().isEmpty()
+                && !principal.equals(initialAdmin)
+                && !current.exemptHashes().contains(token.hash())) {
             throw new AustralisException(AustralisException.Code.UNAVAILABLE, current.refusal());
         }
         if (principal != null) {

@@ -16,7 +16,6 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
-import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.placement.NodeProbe;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.catalog.raft.CatalogVoter;
@@ -71,27 +70,6 @@ public final class NodeService {
         rpc.registerWithCaller(NodeMethods.SET_STATE, this::handleStateRequest);
         rpc.register(NodeMethods.LIST_NODES, _ -> synchronizeCatalog().thenApply(this::listNodes));
         rpc.register(NodeMethods.FORCE_VOTE, this::forceVote);
-        rpc.registerWithCaller(NodeMethods.RELEASE_CLUSTER, (caller, _) -> releaseCluster(caller));
-    }
-
-    /** The first transaction follows the one that begins the hold, which a read could precede. */
-    private CompletableFuture<NodeMethods.ReleaseResponse> releaseCluster(Caller caller) {
-        return catalog.commitTransaction(Transaction.create()).thenCompose(_ -> {
-            CatalogSnapshot snapshot = catalog.getReceivedState();
-            endpoint.authenticator().requireValidToken(caller.principal().tokenHash());
-            if (snapshot.find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) == null) {
-                return CompletableFuture.completedFuture(new NodeMethods.ReleaseResponse(false));
-            }
-            Transaction transaction = Transaction.create();
-            transaction.requireUnchanged(snapshot, RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
-            transaction.delete(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
-            return caller.check()
-                    .requireWaiting()
-                    .thenCompose(_ -> catalog.commitTransaction(transaction))
-                    .thenCompose(applied -> applied
-                            ? CompletableFuture.completedFuture(new NodeMethods.ReleaseResponse(true))
-                            : releaseCluster(caller));
-        });
     }
 
     private CompletableFuture<NodeMethods.VoterResponse> forceVote(NodeMethods.VoterRequest request) {

@@ -3,6 +3,7 @@ package org.australis.catalog.security;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogKind;
@@ -68,6 +69,20 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
                     "'" + name + "' is the last admin token; create another one first");
         }
         return new TokensEntry(remainingTokens, adoptedHashes);
+    }
+
+    /** Adds {@code token} in place of any other of its name. */
+    TokensEntry replaceToken(Principal token) {
+        return new TokensEntry(listWith(token), adoptedHashes);
+    }
+
+    /** Unlike {@link #removeToken}, this can remove the last admin token. */
+    TokensEntry removeHashes(Predicate<String> isRemoved) {
+        return new TokensEntry(
+                tokens.stream()
+                        .filter(token -> !isRemoved.test(token.tokenHash()))
+                        .toList(),
+                adoptedHashes);
     }
 
     private List<Principal> listWith(Principal token) {

@@ -25,6 +25,11 @@ public final class NodeMethods {
 
     private NodeMethods() {}
 
+    /** Returns the name of the token that {@code voter} issues for {@link #RELEASE_CLUSTER}. */
+    public static String formatRestoreTokenName(String voter) {
+        return "restore-" + voter;
+    }
+
     /** {@code wasHeld} is false if the call has changed nothing. */
     public record ReleaseResponse(boolean wasHeld) {}
 
