@@ -11,15 +11,18 @@ done
 
 # The columns: the model, its bounds in the order of check_case, and the planted bug.
 quick_cases='
-ingest 3 2 2 2 1 1 none
-ingest 3 2 2 3 0 1 none
-ingest 3 3 1 2 0 2 none
-ingest 3 3 2 2 0 1 none
-ingest 3 3 1 2 1 2 MAJORITY_VOUCHES
-ingest 3 3 1 2 1 1 COMMIT_WITHOUT_ONE_MEMBER
-ingest 2 2 1 2 1 1 ACKNOWLEDGE_BEFORE_SYNC
-ingest 2 2 1 2 0 1 TRUST_AFTER_RESTART
-ingest 3 2 2 3 1 1 NO_EPOCH_CONFIRMATION
+ingest 3 2 2 2 1 1 0 none
+ingest 3 2 2 3 0 1 0 none
+ingest 3 3 1 2 0 2 0 none
+ingest 3 3 2 2 0 1 0 none
+ingest 3 2 2 2 1 1 1 none
+ingest 3 3 1 2 0 1 1 none
+ingest 2 2 1 2 0 1 1 FOUNDER_AFTER_RESTART
+ingest 3 3 1 2 1 2 0 MAJORITY_VOUCHES
+ingest 3 3 1 2 1 1 0 COMMIT_WITHOUT_ONE_MEMBER
+ingest 2 2 1 2 1 1 0 ACKNOWLEDGE_BEFORE_SYNC
+ingest 2 2 1 2 0 1 0 TRUST_AFTER_RESTART
+ingest 3 2 2 3 1 1 0 NO_EPOCH_CONFIRMATION
 catalog 3 3 3 2 3 1 none
 catalog 3 3 1 2 2 1 TIMEOUT
 catalog 3 3 1 2 2 1 NO_LOG_FLOOR
@@ -52,16 +55,16 @@ catalog 5 2 1 2 2 1 none
 catalog 3 3 3 3 4 1 none
 catalog 3 3 3 2 2 2 none
 catalog 3 2 3 2 2 3 none
-ingest 3 3 1 3 0 2 none
-ingest 3 2 2 3 0 2 none
-ingest 3 2 3 3 0 1 none
-ingest 3 2 2 3 1 1 none
-ingest 3 3 1 2 1 2 none
-ingest 4 3 2 2 0 1 none
-ingest 3 3 1 3 0 2 NO_TERM_CONFIRMATION
-ingest 3 3 1 3 0 2 SAME_TERM_AFTER_RESTART
-ingest 3 2 2 3 0 1 IGNORE_PREDECESSORS
-ingest 3 2 2 3 1 1 SURVEY_MEMBERS_ONLY
+ingest 3 3 1 3 0 2 0 none
+ingest 3 2 2 3 0 2 0 none
+ingest 3 2 3 3 0 1 0 none
+ingest 3 2 2 3 1 1 0 none
+ingest 3 3 1 2 1 2 0 none
+ingest 4 3 2 2 0 1 0 none
+ingest 3 3 1 3 0 2 0 NO_TERM_CONFIRMATION
+ingest 3 3 1 3 0 2 0 SAME_TERM_AFTER_RESTART
+ingest 3 2 2 3 0 1 0 IGNORE_PREDECESSORS
+ingest 3 2 2 3 1 1 0 SURVEY_MEMBERS_ONLY
 catalog 3 3 1 2 2 1 VOTE_AGAIN_IN_FLOOR_TERM
 catalog 3 3 1 2 3 1 OLD_ENTRY_AS_BARRIER
 catalog 3 3 2 2 2 2 MAJORITY_ROLLED_BACK
@@ -70,7 +73,7 @@ catalog 5 2 1 1 2 1 HELLOS_OF_A_MAJORITY'
 check_case() {
     local model=$1 bug=${!#} label=$1 names options=()
     case $model in
-        ingest) names='NODE_COUNT SET_SIZE EPOCH_COUNT TERM_COUNT SEGMENT_COUNT FAULT_COUNT' ;;
+        ingest) names='NODE_COUNT SET_SIZE EPOCH_COUNT TERM_COUNT SEGMENT_COUNT FAULT_COUNT HAS_FOUNDERS' ;;
         catalog) names='VOTER_COUNT CANDIDATE_COUNT FAULTY_COUNT TERM_COUNT ENTRY_COUNT FAULT_COUNT' ;;
         input) names='SPAN_COUNT ROW_SENDER_COUNT QUEUE_LENGTH FAULT_COUNT' ;;
         watermark) names='SPAN_COUNT FAULT_COUNT' ;;

@@ -34,6 +34,7 @@ typedef Disk {
 typedef Process {
     byte role;
     bool trusted;
+    bool restarted;         /* Otherwise it is the process that the first set has recorded. */
     bool survey_complete;
     byte witnesses;         /* Candidate: the sealed nodes whose logs are no more complete than its own. */
     byte trusted_witnesses;
@@ -118,9 +119,17 @@ inline learn_epoch(n, new_epoch) {
     boot_epoch[n] = (boot_epoch[n] != 0 && boot_epoch[n] < disk[n].epoch -> disk[n].epoch : boot_epoch[n])
 }
 
+/* TakeoverRule.isFoundingProcess. The first set of an earlier release has recorded no process. */
+#if defined(BUG_FOUNDER_AFTER_RESTART)
+#define IS_FOUNDER(n, witness) (HAS_FOUNDERS && disk[n].epoch == 1)
+#else
+#define IS_FOUNDER(n, witness) (HAS_FOUNDERS && disk[n].epoch == 1 && !process[witness].restarted)
+#endif
+
 inline add_witness(n, witness) {
     process[n].witnesses = process[n].witnesses | BIT(witness);
-    process[n].trusted_witnesses = process[n].trusted_witnesses | (process[witness].trusted -> BIT(witness) : 0)
+    process[n].trusted_witnesses =
+        process[n].trusted_witnesses | (process[witness].trusted || IS_FOUNDER(n, witness) -> BIT(witness) : 0)
 }
 
 /* Replica.createTermAfter. The nonce matters only if the generation was chosen before: it is then higher or lower. */
@@ -183,6 +192,7 @@ inline restart_process(n) {
     rolled_back_nodes = (fault_count < FAULT_COUNT -> rolled_back_nodes : 0);
     end_role(n);
     process[n].trusted = false;
+    process[n].restarted = HAS_FOUNDERS;
     process[n].survey_complete = false;
 #ifndef BUG_SAME_TERM_AFTER_RESTART
     for (i : 0 .. NODE_COUNT - 1) {

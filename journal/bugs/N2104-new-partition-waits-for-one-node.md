@@ -8,5 +8,5 @@ Status: fixed
 - **Test.** `UnwritableDiskTest.firstReplicaSetAvoidsAFullDisk`.
 
 **A member that dies before the first commit** blocked it too, since no member was trusted yet. The first entry now records the process of each member. A process that has run since then has lost nothing,
-so it is a witness for that set. It still seals the members that answer. The Spin model is unchanged: it reaches the equivalent state, trusted members with no data, after its first term.
+so it is a witness for that set. It still seals the members that answer. The Spin model has this rule (`HAS_FOUNDERS`), and rejects it for a process that has restarted.
 Test: `StreamAdministrationTest.memberThatIsLostBeforeTheFirstCommitIsReplaced`.
