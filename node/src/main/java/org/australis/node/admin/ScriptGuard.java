@@ -119,7 +119,7 @@ final class ScriptGuard {
             if (target == null
                     || !changesExistingEntry(statement)
                     || Math.min(
-                                    snapshot.getEntryVersion(target.kind(), target.name()),
+                                    findChangeVersion(statement, target, snapshot, catalogVersion),
                                     snapshot.getEntryVersion(SchemaEntry.KIND, SchemaEntry.NAME))
                             <= catalogVersion) {
                 continue;
@@ -142,6 +142,21 @@ final class ScriptGuard {
                                         + " may be newer than this request; add the parameter catalog_version with the version from GET /v1/catalog; no statement was run");
             }
         }
+    }
+
+    /** A replacement creates a query that is absent, so its purge counts as a change for a client that has named its version. */
+    private static long findChangeVersion(
+            Statement statement, Target target, CatalogSnapshot snapshot, long catalogVersion) {
+        long version = snapshot.getEntryVersion(target.kind(), target.name());
+        String key = target.kind().toKey(target.name());
+        if (version != 0
+                || !(statement instanceof Statement.CreateQuery)
+                || catalogVersion == KnownVersions.UNKNOWN_CATALOG_VERSION) {
+            return version;
+        }
+        return ReleasedNameEntry.isOverLimit(snapshot)
+                ? snapshot.getVersion()
+                : snapshot.getEntryVersion(ReleasedNameEntry.KIND, key);
     }
 
     /**
