@@ -56,6 +56,8 @@ catalog 3 3 3 3 4 1 none
 catalog 3 3 3 2 2 2 none
 catalog 3 2 3 2 2 3 none
 ingest 3 3 1 3 0 2 0 none
+ingest 3 3 1 2 1 2 1 none
+ingest 3 2 2 3 0 2 1 none
 ingest 3 2 2 3 0 2 0 none
 ingest 3 2 3 3 0 1 0 none
 ingest 3 2 2 3 1 1 0 none
