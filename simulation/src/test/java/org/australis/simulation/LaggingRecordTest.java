@@ -130,6 +130,23 @@ class LaggingRecordTest {
     }
 
     @Test
+    void replicasThatStopAtTheirCheckpointsDoNotProveTheEndOfADroppedQuery() {
+        RecordReader reader = script.createQuery("q", "regions = 'r2,r3'", "SELECT amount FROM readings");
+        script.commitSegment(1, 0, 10, new Reading(5, 5));
+        script.world.runFor(15 * SECOND);
+        script.commitSegment(1, 10, 20, new Reading(15, 15));
+        script.waitUntilStable(reader, 20);
+        restartAllButOneMember();
+
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(10 * SECOND);
+
+        QueryStatus status = fetchStatus("r2");
+        assertThat(status.stableFrontier()).isEqualTo(10 * SECOND);
+        assertThat(status.recordReachable()).isFalse();
+    }
+
+    @Test
     void streamIsNotReportedAsPausedByAMemberWhoseCheckpointLacksItsResumption() {
         script.commitSegment(1, 0, 10);
         script.cluster.executeSql("ALTER STREAM '1' INTO readings PAUSE");

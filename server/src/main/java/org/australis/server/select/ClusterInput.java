@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
@@ -393,9 +394,13 @@ final class ClusterInput implements SelectInput, AutoCloseable {
                 if (!isLatest && stableEnd < span.to()) {
                     requireNoGap(query, version, stableEnd);
                 }
-                cause = isLatest && version.dropped()
+                // A drain may still compute delivered output again.
+                DrainEntry drain = DrainEntry.find(snapshot, version);
+                boolean isDraining =
+                        drain != null && !drain.endsAtFailure() && !(drain.isEndFinal() && stableEnd >= drain.end());
+                cause = isLatest && version.dropped() && !isDraining
                         ? "the query is dropped"
-                        : replicas.stream().allMatch(FragmentStatus::hasStopped)
+                        : !isDraining && replicas.stream().allMatch(FragmentStatus::hasStopped)
                                 ? "the query has failed"
                                 : "its stable frontier";
             }
