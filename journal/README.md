@@ -145,6 +145,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [value-index](value-index.md) | Joins on a hot key |
 | [wan-emulation](wan-emulation.md) | WAN emulation |
 | [webhooks](webhooks.md) | Webhooks |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes in the ten-minute storm |
 | [why-a-cluster](why-a-cluster.md) | Why a cluster |
 | [why-a-new-engine](why-a-new-engine.md) | Why not an existing engine |
 | [window-aggregation](window-aggregation.md) | Window aggregation, top-N, OVER and sessions |
