@@ -47,23 +47,26 @@ The directory's watch now gets every write, so a stopped agent's queue can overf
 
 ## Counterexample to what remains
 
-Written by a model. Between two looks of the agent at a file of size N, a writer does one of these with a descriptor that is already open.
+Written by a model. The agent has read the first N bytes of a file, for any N from 0. Before its next look, one of these happens. In each pair, the first history must continue, and the second must leave a gap.
 
-| History | System calls | Right outcome |
-|---|---|---|
-| 1 | `write("kept\n")` | Continue. |
-| 2 | `write("lost\n")`, `ftruncate(N)`, `write("kept\n")` | Leave a gap. |
+| Pair | Without a loss | With a loss | Events of both |
+|---|---|---|---|
+| 1 | `write(kept)` | `write(lost)`, `ftruncate(N)`, `write(kept)`, on one descriptor | One write |
+| 2 | A write, a reader's open, and a write | `write(lost)`, a second writer's open, its truncation to N and `write(kept)`. `/proc` hides a writer from the agent, or both append. | Write, open, write |
+| 3 | Two `echo >> file`, after a row has been read | `echo lost >> file`, and a rewrite that has the first N bytes and `kept` | Open, write, close, twice |
+| 4 | `write(kept)` while no agent runs, or without inotify | Any of the above | None |
 
-**To the remedy, a proof of continuity.** Both leave the same inode, creation time, size and bytes, and the times of the last write. Linux reports a truncation as `IN_MODIFY`, and merges equal
-consecutive events. With a watch for all events, both gave `IN_CREATE, IN_OPEN, IN_MODIFY` for N = 0, and one `IN_MODIFY` for N = 5. `truncate(2)`, which opens nothing, is the same.
+1. Both histories of a pair leave the same inode, size, bytes and times of the last write.
+2. They have the same events: Linux reports a truncation as `IN_MODIFY`, merges equal consecutive events, and reports neither the mode of an open nor a length.
+3. So the agent acts alike in both. If it leaves a gap, it does so at every append (1), at rotations beside `tail -F` (2, [N2422](N2422-reader-of-a-followed-file.md)), for every such script (3) or at every restart (4). The manual promises that each of those continues.
 
-**To stopping.** The two histories exist before every read of new bytes, at any offset. An agent that leaves a gap wherever history 2 is possible leaves one at every append, and commits nothing.
-For N = 0 alone, history 1 is every ordinary rotation, so stopping is the first option above. Without inotify each rotation is a gap anyway, but a first file that is empty at the start is not protected.
+In pair 2, two writers that append may also be two healthy programs that have reopened a rotated file.
 
 ## What the counterexample does not cover
 
 | Case | Outcome |
 |---|---|
-| No agent runs, and the stored position follows only bad rows or markers without a time, which a writer repeats after a truncation | Now a gap, unless the command has `--append-only`. `FollowedPreambleTest.aStoredPositionNeedsAnEarlierRowOrTime`. |
-| The same after a marker with a time | A writer that repeats an old marker repeats its input, as one that repeats a row does. The next row of this table applies. |
-| A rewrite or a truncation through another descriptor that keeps every byte that was read | Its events, write, open and write, are those of two `echo >> file`. A gap there would end every such writer's stable output. Without an agent, there are no events at all. |
+| A truncation changes a byte that was read | The command fails, and the next run leaves a gap. The agent compares the first and the last 4 KiB that it has read. |
+| The first N bytes have no row, and a writer closes the file between two writes or after a second writer's | A gap, unless the command has `--append-only`. |
+| The same, but both keep their descriptors, `/proc` shows them, and one does not append | A gap. `FollowedFileTest.aSecondWriterThatTruncatesTheSuccessorAndKeepsItOpenIsABreak`. |
+| No agent runs, and the stored position follows only bad rows or markers without a time, which a writer repeats after a truncation | A gap, unless the command has `--append-only`. `FollowedPreambleTest.aStoredPositionNeedsAnEarlierRowOrTime`. |

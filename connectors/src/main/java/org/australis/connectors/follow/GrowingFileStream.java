@@ -1,5 +1,6 @@
 package org.australis.connectors.follow;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -12,7 +13,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
@@ -24,10 +24,22 @@ import org.jspecify.annotations.Nullable;
  * and throws {@link BreakException} if that may have happened before its first record. */
 public final class GrowingFileStream extends InputStream {
     public static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final int MIN_REPEATED_TIME_COUNT = 3;
+
+    /** The files that have had the path after the one that is being read. */
+    public interface Successors {
+        /** Returns whether one has content, which shows that the writer has left the current file. */
+        boolean hasLaterContent();
+
+        OpenFile getNextFile();
+
+        /** Makes the next file current. The previous one was read up to {@code end}. */
+        void selectNextFile(TextPosition end) throws IOException;
+    }
 
     private final Path path;
-    private final OpenFile file;
-    private final BooleanSupplier hasWriterLeft;
+    private OpenFile file;
+    private final Successors successors;
     private final RowProbe probe;
     private long offset;
 
@@ -41,15 +53,10 @@ public final class GrowingFileStream extends InputStream {
 
     /** {@code file} has or has had {@code path}. */
     public GrowingFileStream(
-            Path path,
-            OpenFile file,
-            TextPosition start,
-            Input input,
-            InputContext context,
-            BooleanSupplier hasWriterLeft)
+            Path path, OpenFile file, TextPosition start, Input input, InputContext context, Successors successors)
             throws IOException {
         this.path = path;
-        this.hasWriterLeft = hasWriterLeft;
+        this.successors = successors;
         this.file = file;
         probe = new RowProbe(input, context);
         offset = start.offset();
@@ -86,19 +93,22 @@ public final class GrowingFileStream extends InputStream {
         while (true) {
             long startNanos = System.nanoTime();
             // The check precedes the read, so that the file is read to its end.
-            boolean isLastRead = hasWriterLeft.getAsBoolean();
+            boolean isLastRead = successors.hasLaterContent();
             int count = file.channel.read(ByteBuffer.wrap(buffer, bufferOffset, length), offset);
             if (!file.verifyStart()) {
                 throw new BreakException(path);
             }
             boolean isContinuous =
                     file.verifySeenRow(end -> probe.hasRowBefore(file.channel, end, lastPosition.formatText()));
+            file.skipWriterListings(() -> probe.hasRowBefore(file.channel, offset, lastPosition.formatText()));
             requireUnchangedTail();
             if (!isContinuous) {
                 throw new BreakException(path);
             }
             if (count >= 0) {
                 appendTail(buffer, bufferOffset, count);
+            } else if (isLastRead && tryContinueInCopy()) {
+                continue;
             }
             if (count >= 0 || isLastRead) {
                 return count;
@@ -145,8 +155,8 @@ public final class GrowingFileStream extends InputStream {
     }
 
     /**
-     * Returns whether {@code successor} is a rewritten copy of this file: it begins with the same row, or has two different rows of
-     * this file near its start or end. One equal row may be a second event with the same values.
+     * Returns whether {@code successor} is a rewritten copy of this file: it begins with the same row or the same sequence of
+     * times, or has two different rows of this file near its start or end. One equal row may be a second event with the same values.
      */
     public boolean isRepeatedBy(OpenFile successor) throws IOException {
         List<String> head = file.readLinesBefore(Math.min(offset, OpenFile.LINE_SAMPLE_BYTES));
@@ -155,26 +165,36 @@ public final class GrowingFileStream extends InputStream {
         Set<String> lines = new HashSet<>(head);
         lines.addAll(file.readLinesBefore(offset));
         String formatText = lastPosition.formatText();
-        return probe.countRows(prefixLength < 0 ? head : head.subList(0, prefixLength), formatText) > 0
-                || probe.countRows(
-                                Stream.concat(
-                                                newHead.stream(),
-                                                successor.readLinesBefore(successor.channel.size()).stream())
-                                        .filter(lines::remove)
-                                        .toList(),
-                                formatText)
-                        > 1;
+        List<String> sharedLines = Stream.concat(
+                        newHead.stream(), successor.readLinesBefore(successor.channel.size()).stream())
+                .filter(lines::remove)
+                .toList();
+        return !probe.listRowTimes(prefixLength < 0 ? head : head.subList(0, prefixLength), formatText)
+                        .isEmpty()
+                || probe.listRowTimes(sharedLines, formatText).size() > 1
+                || haveSameStart(probe.listRowTimes(head, formatText), probe.listRowTimes(newHead, formatText));
     }
 
-    /** Returns where {@code copy} continues after the whole lines that were read, or null unless it begins with those bytes. */
-    public @Nullable TextPosition findContinuation(OpenFile copy) throws IOException {
-        boolean hasSamePrefix = tail.length > 0
-                && tail[tail.length - 1] == '\n'
-                && file.computeChecksum(offset).equals(copy.computeChecksum(offset));
-        return hasSamePrefix
-                ? new TextPosition(
-                        offset, lastPosition.lineCount(), lastPosition.formatText(), copy.computeFingerprint(offset))
-                : null;
+    /** A rotation may separate rows of one or two equal times, so the common prefix needs {@link #MIN_REPEATED_TIME_COUNT} distinct ones. */
+    private static boolean haveSameStart(LongList times, LongList newTimes) {
+        int mismatchIndex = Arrays.mismatch(times.toLongArray(), newTimes.toLongArray());
+        return times.longStream()
+                        .limit(mismatchIndex < 0 ? times.size() : mismatchIndex)
+                        .distinct()
+                        .count()
+                >= MIN_REPEATED_TIME_COUNT;
+    }
+
+    /** A next file that begins with all bytes that were read replaces this one without an end of the input, since a record may be incomplete. */
+    private boolean tryContinueInCopy() throws IOException {
+        OpenFile copy = successors.getNextFile();
+        if (!file.computeChecksum(offset).equals(copy.computeChecksum(offset)) || !isRepeatedBy(copy)) {
+            return false;
+        }
+        successors.selectNextFile(computeEndPosition());
+        copy.resumeAfterRecord();
+        file = copy;
+        return true;
     }
 
     private void requireUnchangedTail() throws IOException {

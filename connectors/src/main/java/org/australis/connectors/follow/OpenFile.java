@@ -12,6 +12,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,6 +42,8 @@ public final class OpenFile {
     private boolean followsBreak;
     private boolean hasPosition;
     private boolean hasIdentifyingRow;
+    /** Whether {@link #verifyStart} has searched all processes since the last {@link #skipWriterListings}. */
+    private boolean hasListedWriters;
 
     /** The size at the last call of {@link #verifyStart}, and the checksum of those bytes. */
     private long seenLength;
@@ -97,6 +100,14 @@ public final class OpenFile {
             followsBreak |= !hasPosition && !earlierChecksum.equals(computeChecksum(earlierLength));
             if (events != null) {
                 events.readEvents();
+                if (writes.hasWriteAfterOpen()) {
+                    hasListedWriters = true;
+                    if (FileWriters.hasOverwritingSecondWriter(path)) {
+                        writes.recordRewrite();
+                    }
+                    // A writer may have closed the file before the listing.
+                    events.readEvents();
+                }
                 followsBreak |= writes.recordRead(writeCount, seenLength == 0) && !tryDeferToParser(earlierLength);
             }
         }
@@ -128,6 +139,20 @@ public final class OpenFile {
             unverifiedLength = NO_LENGTH;
         }
         return hasRow;
+    }
+
+    /** Ends the checks of {@link #verifyStart}, if one was expensive and the reader's bytes have a row. {@code hasReadRow} is called without the lock. */
+    void skipWriterListings(BooleanSupplier hasReadRow) {
+        synchronized (this) {
+            if (!hasListedWriters) {
+                return;
+            }
+            hasListedWriters = false;
+        }
+        boolean hasRow = hasReadRow.getAsBoolean();
+        synchronized (this) {
+            hasIdentifyingRow |= hasRow;
+        }
     }
 
     /** Returns false if the first {@code length} bytes are unread and too few for a header and a row, which is a break at once. */

@@ -3,6 +3,7 @@ package org.australis.connectors.follow;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.australis.connectors.input.SystemCalls.IN_CLOSE_WRITE;
 import static org.australis.connectors.input.SystemCalls.IN_MODIFY;
+import static org.australis.connectors.input.SystemCalls.IN_OPEN;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import org.australis.connectors.input.SystemCalls;
  */
 public final class PathEvents implements Closeable {
 
-    private static final int IN_OPEN = 0x20;
     private static final int IN_MOVED_FROM = 0x40;
     private static final int IN_MOVED_TO = 0x80;
     private static final int IN_CREATE = 0x100;

@@ -1,5 +1,7 @@
 package org.australis.connectors.follow;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,10 +11,10 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputContext;
 import org.australis.connectors.input.ReadActivity;
@@ -37,15 +39,15 @@ record RowProbe(Input input, InputContext context) {
                 chunk -> !chunk.getRows().isEmpty() || (chunk.getMarker().isPresent() && !chunk.isUntimedMarker()));
     }
 
-    /** Returns the number of valid rows in {@code lines}. */
-    long countRows(List<String> lines, String formatText) {
-        AtomicLong rowCount = new AtomicLong();
+    /** Returns the times of the valid rows in {@code lines}, in their order. */
+    LongList listRowTimes(List<String> lines, String formatText) {
+        LongList times = new LongArrayList();
         byte[] text = (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8);
         parseText(
                 new ByteArrayInputStream(text),
                 formatText,
-                chunk -> rowCount.addAndGet(chunk.getRows().rowCount()));
-        return rowCount.get();
+                chunk -> IntStream.range(0, chunk.getRows().rowCount()).forEach(row -> times.add(chunk.getTime(row))));
+        return times;
     }
 
     private boolean hasChunkBefore(

@@ -54,6 +54,16 @@ public final class WriteHistory {
         state = State.REWRITTEN;
     }
 
+    /** Returns whether a write has followed an open whose mode no event has shown. */
+    synchronized boolean hasWriteAfterOpen() {
+        return state == State.WRITTEN_AFTER_OPEN;
+    }
+
+    /** Records that the open of {@link #hasWriteAfterOpen} may have truncated the file. */
+    synchronized void recordRewrite() {
+        state = State.REWRITTEN;
+    }
+
     synchronized long getWriteCount() {
         return writeCount;
     }

@@ -8,7 +8,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.connectors.follow.BreakException;
 import org.australis.connectors.follow.GrowingFileStream;
@@ -22,7 +21,7 @@ import org.australis.connectors.input.TextPosition;
 import org.jspecify.annotations.Nullable;
 
 /** The files that have one path, in sequence. The input ends before a file that may not continue it, and fails at a later truncation. */
-final class FollowedFile implements LiveInput, Closeable {
+final class FollowedFile implements LiveInput, GrowingFileStream.Successors, Closeable {
     private final Path path;
     private final boolean isAppendOnly;
     private final RotationWatcher watcher;
@@ -139,6 +138,25 @@ final class FollowedFile implements LiveInput, Closeable {
     }
 
     @Override
+    public boolean hasLaterContent() {
+        return watcher.hasLaterContent();
+    }
+
+    @Override
+    public OpenFile getNextFile() {
+        return watcher.getNextFile();
+    }
+
+    @Override
+    public void selectNextFile(TextPosition end) throws IOException {
+        OpenFile file = watcher.removeCurrentFile();
+        replacePreviousFile(file, end);
+        if (file.inode == watcher.getCurrentFile().inode) {
+            replacePreviousFile(null, TextPosition.START);
+        }
+    }
+
+    @Override
     public void close() throws IOException {
         try (watcher) {
             replacePreviousFile(null, TextPosition.START);
@@ -152,9 +170,8 @@ final class FollowedFile implements LiveInput, Closeable {
             replacePreviousFile(OpenFile.findRenamed(path, start.predecessor()), start.predecessor());
         }
         while (true) {
-            OpenFile file = watcher.getCurrentFile();
             GrowingFileStream stream =
-                    new GrowingFileStream(path, file, start, input, context, watcher::hasLaterContent);
+                    new GrowingFileStream(path, watcher.getCurrentFile(), start, input, context, this);
             if (start.offset() == 0) {
                 inheritedFormatText = start.formatText();
             } else if (!isAppendOnly && !stream.hasIdentifyingPrefix()) {
@@ -166,21 +183,15 @@ final class FollowedFile implements LiveInput, Closeable {
                 context.readText(input, stream, start, end -> completePosition(stream.addFingerprint(end)));
             } catch (BreakException _) {
                 // The next input begins with this file, after a gap.
-                file.setFollowsBreak(false);
+                watcher.getCurrentFile().setFollowsBreak(false);
                 return;
             }
             unidentifiedStart = null;
             start = stream.createSuccessorStart();
-            watcher.removeCurrentFile();
-            if (stream.isRepeatedBy(watcher.getCurrentFile())) {
-                TextPosition continuation = stream.findContinuation(watcher.getCurrentFile());
-                watcher.getCurrentFile().setFollowsBreak(continuation == null);
-                start = Objects.requireNonNullElse(continuation, start);
+            if (stream.isRepeatedBy(getNextFile())) {
+                getNextFile().setFollowsBreak(true);
             }
-            replacePreviousFile(file, stream.computeEndPosition());
-            if (file.inode == watcher.getCurrentFile().inode) {
-                replacePreviousFile(null, TextPosition.START);
-            }
+            selectNextFile(stream.computeEndPosition());
         }
     }
 

@@ -62,9 +62,14 @@ final class RotationWatcher implements Closeable {
         return files.getFirst();
     }
 
-    /** Makes the next file current. The caller closes the previous one. */
-    synchronized void removeCurrentFile() {
-        files.removeFirst();
+    /** Call it once {@link #hasLaterContent} has returned true. */
+    synchronized OpenFile getNextFile() {
+        return List.copyOf(files).get(1);
+    }
+
+    /** Makes the next file current, and returns the previous one, which the caller closes. */
+    synchronized OpenFile removeCurrentFile() {
+        return files.removeFirst();
     }
 
     /** Makes the file of {@code position} current, also if it was renamed within its directory. Returns false if it is gone or has changed. */

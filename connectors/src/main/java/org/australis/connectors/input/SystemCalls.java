@@ -20,6 +20,7 @@ public final class SystemCalls {
     public static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     public static final int IN_MODIFY = 0x2;
     public static final int IN_CLOSE_WRITE = 0x8;
+    public static final int IN_OPEN = 0x20;
     public static final MethodHandle INOTIFY_INIT =
             linkFunction("inotify_init1", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     public static final MethodHandle INOTIFY_ADD_WATCH =

@@ -3,7 +3,9 @@ package org.australis.connectors.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -60,12 +62,29 @@ class FollowedFileTest {
 
     @Test
     void aLongerCopyContinuesAfterTheLinesThatWereRead() throws Exception {
-        Files.move(
-                Files.writeString(path.resolveSibling("copy"), formatFile(1) + "2027-01-01,2\n"),
-                path,
-                StandardCopyOption.ATOMIC_MOVE);
+        replaceFile(formatFile(1) + "2027-01-01,2\n");
         assertThat(readValue()).isEqualTo(2);
         assertThat(tryRestart()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-01-01,\"2\n", "2027-01-01,\"2"})
+    void aLongerCopyContinuesWithinARecord(String recordStart) throws Exception {
+        appendText(path, recordStart);
+        replaceFile(formatFile(1) + recordStart + "\"\n");
+        assertThat(readValue()).isEqualTo(2);
+        assertThat(tryRestart()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aRewriteOfEveryRowIsABreakIfItRepeatsThreeTimes(int repeatedTimeCount) throws Exception {
+        for (int day = 2; day <= 3; day++) {
+            appendText(path, "2027-01-0" + day + "," + day + "\n");
+            assertThat(readValue()).isEqualTo(day);
+        }
+        replaceFile("ts,n\n2027-01-01,+1\n2027-01-02,+2\n" + (repeatedTimeCount == 3 ? "2027-01-03,+3\n" : ""));
+        assertThat(reader.pollChunk(Long.MAX_VALUE) == null).isEqualTo(repeatedTimeCount == 3);
     }
 
     @Test
@@ -76,10 +95,7 @@ class FollowedFileTest {
             appendText(path, "2027-01-01," + value + "\n");
             assertThat(readValue()).isEqualTo(value);
         }
-        Files.move(
-                Files.writeString(path.resolveSibling("copy"), "ts,n\n" + padding + lastRows),
-                path,
-                StandardCopyOption.ATOMIC_MOVE);
+        replaceFile("ts,n\n" + padding + lastRows);
         assertThat(reader.pollChunk(Long.MAX_VALUE)).isNull();
     }
 
@@ -95,6 +111,25 @@ class FollowedFileTest {
                     writer.write(StandardCharsets.UTF_8.encode("2027-01-01,3\n"));
                     assertThat(watcher.hasLaterContent()).isTrue();
                     assertThat(watcher.mayHaveMissedFile()).isFalse();
+                }
+            }
+        }
+    }
+
+    /** The events are those of a reader.  */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSecondWriterThatTruncatesTheSuccessorAndKeepsItOpenIsABreak(boolean isFirstAppending) throws Exception {
+        try (RotationWatcher watcher = restartWatcher(false)) {
+            synchronized (watcher) {
+                Files.delete(path);
+                try (OutputStream first = new FileOutputStream(path.toFile(), isFirstAppending)) {
+                    first.write(formatFile(22).getBytes(StandardCharsets.UTF_8));
+                    try (OutputStream second = new FileOutputStream(path.toFile())) {
+                        second.write(formatFile(3).getBytes(StandardCharsets.UTF_8));
+                        assertThat(watcher.hasLaterContent()).isTrue();
+                        assertThat(watcher.mayHaveMissedFile()).isTrue();
+                    }
                 }
             }
         }
@@ -353,6 +388,10 @@ class FollowedFileTest {
         state = state.addChunk(chunk, state.times());
         assertThat(chunk.getRows().rowCount()).isOne();
         return chunk.getRows().getInts(1)[0];
+    }
+
+    private void replaceFile(String text) throws IOException {
+        Files.move(Files.writeString(path.resolveSibling("copy"), text), path, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static String formatFile(int value) {
