@@ -321,7 +321,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
         assertThat(readFirstValues("committed")).hasSize(2).doesNotHaveDuplicates();
     }
 
-    /** The two cases share one restart of the broker. */
+    /** The two cases share one restart of the broker. The first repair of the second fails, and the coordinator must still know the outcome. */
     @Test
     void aRepairNeedsNeitherTheRunThatCommittedNorAReadableOutput() throws Exception {
         for (String name : List.of("restarted", "blocked")) {
@@ -346,6 +346,12 @@ class PublishTimeoutTest extends SingleNodeFixture {
             waitForState("blocked", TransactionState.COMPLETE_COMMIT);
             truncateLogs(Map.of("restarted", ALL_BUT_LAST_BATCH, "blocked.australis-state", ALL_BUT_LAST_BATCH));
 
+            Object[] failingCommand = createPublishCommand("blocked");
+            failingCommand[failingCommand.length - 1] = Files.writeString(
+                    directory.resolve("failing.properties"),
+                    Files.readString(broker.getConfigFile()) + "metric.reporters=" + RepairFailure.class.getName()
+                            + "\n");
+            runCommand(failingCommand).assertFailure("producer");
             for (String name : List.of("restarted", "blocked")) {
                 assertThat(runCommand(createPublishCommand(name))
                                 .assertSuccess()
@@ -395,7 +401,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
         writeBatches("shared.australis-state", stateBatches);
         broker.crashAndRestart();
         for (String id : ids) {
-            // The effect of a publisher that is killed before its repair.
+            // The coordinator then shows no more than one before Kafka 4.0 does, or one of an aborted transaction.
             try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", id))) {
                 producer.initTransactions();
             }
@@ -421,7 +427,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
     }
 
     /** Detects a blocked read by its number of fetches, which does not depend on the machine's speed. */
-    public static final class FetchCountReporter implements MetricsReporter {
+    public static class FetchCountReporter implements MetricsReporter {
         private static final int MAX_FETCH_COUNT = 200;
         private static final List<KafkaMetric> FETCH_COUNTS = new CopyOnWriteArrayList<>();
 
@@ -477,6 +483,19 @@ class PublishTimeoutTest extends SingleNodeFixture {
                 FileChannel.open(getLogFile(topic), StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
             for (ByteBuffer batch : batches) {
                 file.write(batch.duplicate());
+            }
+        }
+    }
+
+    /** Stops a publisher before it copies a record. */
+    public static final class RepairFailure extends FetchCountReporter {
+        @Override
+        public void metricChange(KafkaMetric metric) {}
+
+        @Override
+        public void configure(Map<String, ?> settings) {
+            if (String.valueOf(settings.get("transactional.id")).endsWith(".repair")) {
+                throw new IllegalStateException("the producer of the repair is disabled");
             }
         }
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
@@ -58,6 +59,17 @@ final class HangingTransactions implements AutoCloseable {
         }
     }
 
+    /** Returns the transaction of {@code lastCommit} if {@code partition} lacks its marker. Since Kafka 4.0, each commit raises the epoch. */
+    @Nullable
+    ProducerState findOpenCommit(TopicPartition partition, TransactionDescription lastCommit)
+            throws InterruptedException {
+        return findOpenTransactions(
+                        List.of(partition),
+                        state -> state.producerId() == lastCommit.producerId()
+                                && state.producerEpoch() + 1 == lastCommit.producerEpoch())
+                .get(partition);
+    }
+
     /**
      * Returns the hanging transactions of earlier producers. Each had its outcome before this call, so a state that is read
      * afterwards reflects it. Call it after {@code initTransactions}, and before any transaction.
@@ -65,14 +77,8 @@ final class HangingTransactions implements AutoCloseable {
     Map<TopicPartition, ProducerState> findTransactions(List<TopicPartition> partitions) throws InterruptedException {
         try {
             TransactionDescription current = describeTransaction();
-            Map<TopicPartition, Long> stableEnds = fetchEndOffsets(partitions, IsolationLevel.READ_COMMITTED);
-            Map<TopicPartition, Long> ends = fetchEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED);
-            // Describing producers needs a further permission, so it is left for a partition with an open transaction.
-            Map<TopicPartition, ProducerState> open = fetchOpenTransactions(
-                    partitions.stream()
-                            .filter(partition -> !Objects.equals(stableEnds.get(partition), ends.get(partition)))
-                            .toList(),
-                    (_, state) -> state.producerId() == current.producerId());
+            Map<TopicPartition, ProducerState> open =
+                    findOpenTransactions(partitions, state -> state.producerId() == current.producerId());
             if (current.state() != TransactionState.EMPTY
                     || open.values().stream().anyMatch(state -> state.producerEpoch() >= current.producerEpoch())) {
                 throw new KafkaException("another publisher has taken over transactional id '" + transactionalId + "'");
@@ -141,6 +147,18 @@ final class HangingTransactions implements AutoCloseable {
     @Override
     public void close() {
         admin.close(Duration.ZERO);
+    }
+
+    /** Describing producers needs a further permission, so it is left for a partition with an open transaction. */
+    private Map<TopicPartition, ProducerState> findOpenTransactions(
+            List<TopicPartition> partitions, Predicate<ProducerState> filter) throws InterruptedException {
+        Map<TopicPartition, Long> stableEnds = fetchEndOffsets(partitions, IsolationLevel.READ_COMMITTED);
+        Map<TopicPartition, Long> ends = fetchEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED);
+        return fetchOpenTransactions(
+                partitions.stream()
+                        .filter(partition -> !Objects.equals(stableEnds.get(partition), ends.get(partition)))
+                        .toList(),
+                (_, state) -> filter.test(state));
     }
 
     private TransactionDescription describeTransaction() throws InterruptedException {

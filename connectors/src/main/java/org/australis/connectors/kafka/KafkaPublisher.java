@@ -90,12 +90,17 @@ public final class KafkaPublisher {
 
     private void publishUntilEnd(HangingTransactions transactions) throws InterruptedException {
         TransactionDescription lastCommit = transactions.findLastCommit();
+        if (lastCommit != null) {
+            hasConnected = true;
+            try (TransactionRepairer repairer = new TransactionRepairer(output, stateTopic, transactions, messages)) {
+                repairer.repairLastCommit(lastCommit);
+            }
+        }
         try (TransactionWriter writer = new TransactionWriter(output.settings(), output.transactionalId())) {
             hasConnected = true;
             Connection connection = new Connection(writer, transactions);
             List<byte[]> state;
-            try (TransactionRepairer repairer =
-                    new TransactionRepairer(output, stateTopic, transactions, lastCommit, messages)) {
+            try (TransactionRepairer repairer = new TransactionRepairer(output, stateTopic, transactions, messages)) {
                 state = repairer.loadRepairedState();
                 writer.adoptRanges(repairer.fetchStoredRanges());
             }

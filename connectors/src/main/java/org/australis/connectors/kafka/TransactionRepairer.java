@@ -32,22 +32,31 @@ final class TransactionRepairer implements AutoCloseable {
     private final StateTopic stateTopic;
     private final HangingTransactions transactions;
     private final Consumer<String> messages;
-    private final @Nullable TransactionDescription lastCommit;
+
     private List<TopicPartition> outputPartitions = List.of();
     private @Nullable TransactionWriter copyWriter;
 
-    /** {@code lastCommit} is the result of {@link HangingTransactions#findLastCommit}. */
     TransactionRepairer(
-            KafkaOutput output,
-            StateTopic stateTopic,
-            HangingTransactions transactions,
-            @Nullable TransactionDescription lastCommit,
-            Consumer<String> messages) {
-        this.lastCommit = lastCommit;
+            KafkaOutput output, StateTopic stateTopic, HangingTransactions transactions, Consumer<String> messages) {
         this.output = output;
         this.stateTopic = stateTopic;
         this.transactions = transactions;
         this.messages = messages;
+    }
+
+    /**
+     * Replaces the state of {@code lastCommit} if it hangs. Call it before {@code initTransactions}, at which the coordinator forgets the
+     * outcome. After that only a read of the output shows it, which can wait for another publisher's repair.
+     */
+    void repairLastCommit(TransactionDescription lastCommit) throws InterruptedException {
+        stateTopic.prepareTopic();
+        ProducerState hanging = transactions.findOpenCommit(stateTopic.getPartition(), lastCommit);
+        if (hanging != null) {
+            List<StateTopic.StoredState> entry = readHangingEntry(hanging);
+            if (entry.getFirst().outputRanges() != null) {
+                copyState(entry, hanging);
+            }
+        }
     }
 
     /** Returns the result of {@link StateTopic#listEntries} once no transaction hangs. */
@@ -116,19 +125,7 @@ final class TransactionRepairer implements AutoCloseable {
             Map<TopicPartition, ProducerState> hanging)
             throws InterruptedException {
         TopicPartition partition = stateTopic.getPartition();
-        List<StateTopic.StoredState> entry = stateTopic.decodeFirstEntry(readUncommitted(
-                partition,
-                HangingTransactions.getStartOffset(hangingState),
-                transactions.fetchHighWatermark(partition)));
-        // Each commit has a state, so this is that of the last one. A read of the output could wait for another
-        // publisher's repair.
-        if (lastCommit != null
-                && lastCommit.producerId() == hangingState.producerId()
-                && lastCommit.producerEpoch() == hangingState.producerEpoch() + 1
-                && entry.getFirst().outputRanges() != null) {
-            copyState(entry, hangingState);
-            return;
-        }
+        List<StateTopic.StoredState> entry = readHangingEntry(hangingState);
         for (OffsetRange range : requireRanges(entry.getFirst().outputRanges(), partition, hangingState)) {
             TopicPartition outputPartition = new TopicPartition(output.topic(), range.partition());
             if (!hanging.containsKey(outputPartition)) {
@@ -141,6 +138,12 @@ final class TransactionRepairer implements AutoCloseable {
             }
         }
         abortTransaction(partition, hangingState);
+    }
+
+    private List<StateTopic.StoredState> readHangingEntry(ProducerState hanging) throws InterruptedException {
+        TopicPartition partition = stateTopic.getPartition();
+        return stateTopic.decodeFirstEntry(readUncommitted(
+                partition, HangingTransactions.getStartOffset(hanging), transactions.fetchHighWatermark(partition)));
     }
 
     /** A repeated copy is harmless, since it replaces the first. */
