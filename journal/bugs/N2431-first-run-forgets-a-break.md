@@ -10,4 +10,4 @@ Found by the tester of the agent's fixes, a model, on real processes. 40 rows we
 
 **Costs.** None.
 
-**Tests.** The tester's script.
+**Tests.** `UnprovenSpanTest.aFirstRunThatHasWaitedForItsFileLeavesAGapAfterAMissedOne`.

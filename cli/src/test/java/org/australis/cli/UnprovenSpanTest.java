@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.List;
 import org.australis.core.time.Span;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +40,21 @@ class UnprovenSpanTest extends SingleNodeFixture {
     }
 
     @Test
+    void aFirstRunThatHasWaitedForItsFileLeavesAGapAfterAMissedOne() throws Exception {
+        createTable("missed", 1);
+        Path file = directory.resolve("missed.csv");
+        try (CommandProcess agent = startCommand("ingest", "missed", file, "--follow")) {
+            agent.waitForOutput("waiting until it does");
+            agent.sendSignal("STOP");
+            Files.move(Files.writeString(file, formatRows("1,1,10")), Path.of(file + ".1"));
+            Files.writeString(file, formatRows("3,1,30", "6,1,60", "9,1,90"));
+            agent.sendSignal("CONT");
+            assertThat(agent.waitForOutput("not known to cover|acknowledged 2").group())
+                    .isEqualTo("not known to cover");
+        }
+    }
+
+    @Test
     void eachGapOfAnInputHasItsOwnFile() throws Exception {
         createTable("twice", 1);
         try (CommandProcess agent =
@@ -57,6 +73,25 @@ class UnprovenSpanTest extends SingleNodeFixture {
         }
         assertThat(directory.resolve("spool").toFile().list((_, name) -> name.startsWith("twice.gap.")))
                 .hasSize(2);
+    }
+
+    /** The first agent is killed within the gap of both streams, and its successor gets a row of the second stream first. */
+    @Test
+    void aSuccessorThatBeginsWithAnotherStreamContinuesTheFileOfTheGap() throws Exception {
+        createTable("continued_gap", 1, 2);
+        runCommand("ingest", "continued_gap", writeFile("1,1,10", "1,2,20"), "--until", formatTime(2))
+                .assertSuccess();
+        Path path = directory.resolve("continued_gap.socket");
+        for (String text : List.of(formatRows("4,1,11", "4,2,21", "6.05,1,12"), formatRows("5,2,22", "9,2,23"))) {
+            try (CommandProcess agent =
+                    startCommand("ingest", "continued_gap", "--listen=unix:" + path, "--max-disorder=2s")) {
+                agent.waitForOutput("listening on");
+                GapTest.sendText(path, text);
+                agent.waitForOutput("rows of holes are in");
+            }
+        }
+        assertThat(directory.resolve("spool").toFile().list((_, name) -> name.startsWith("continued_gap.gap.")))
+                .hasSize(1);
     }
 
     @Test

@@ -39,9 +39,9 @@ final class IngestProgress implements AutoCloseable {
     private final AbandonedRowFile rejectedRows;
     private final AbandonedRowFile abandonedRows;
     private final Function<String, AbandonedRowFile> rowFiles;
-    private final long tableCreationTime;
+
     private volatile @Nullable AbandonedRowFile gapRows;
-    private @Nullable String gapId;
+
     private final Map<String, AbandonedRowFile> gapFiles = new HashMap<>();
     /** Messages from the client's loop, which must not wait for standard error. */
     private final Queue<String> queuedMessages = new ConcurrentLinkedQueue<>();
@@ -69,7 +69,7 @@ final class IngestProgress implements AutoCloseable {
     IngestProgress(IngestContext context, Path spoolRoot, boolean hasSpool) {
         messages = context.messages();
         waitsForDisk = hasSpool;
-        tableCreationTime = context.target().getCreationTime();
+
         rowFiles = suffix -> new AbandonedRowFile(spoolRoot, context.target().getTable(), suffix, messages);
         rejectedRows = rowFiles.apply(".rejected.jsonl");
         abandonedRows = rowFiles.apply(ConvertedRows.ABANDONED_SUFFIX);
@@ -96,16 +96,8 @@ final class IngestProgress implements AutoCloseable {
         retryWrite(() -> abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, this));
     }
 
-    /** Selects the file of the later gap rows. Every run that is within the same gap gets the same one, and so adds no row twice. */
-    void beginGap(String stream, long from) {
-        gapId = StateFiles.computeDigest(tableCreationTime + " " + from + " " + stream)
-                .toString();
-    }
-
-    /** Stores rows of a span that stays a hole, in the file of the last gap or else of {@code inputId}. */
-    void storeGapRows(Batch rows, @Nullable String inputId) {
-        gapId = Objects.requireNonNullElseGet(
-                gapId, () -> Objects.requireNonNullElseGet(inputId, RunDirectory::createUniqueName));
+    /** Stores rows of a span that stays a hole, in the file that {@link GapFiles} has selected. */
+    void storeGapRows(Batch rows, String gapId) {
         AbandonedRowFile file = gapFiles.computeIfAbsent(".gap." + gapId + ".jsonl", rowFiles);
         gapRows = file;
         retryWrite(() ->

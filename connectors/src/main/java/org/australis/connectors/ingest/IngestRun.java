@@ -86,7 +86,14 @@ final class IngestRun implements AutoCloseable {
         cutter = new SegmentCutter(table, continuity, options.continuity().skipsCommittedSpans(), options.mode());
         acquirer = new StreamAcquirer(context, options, recovery, cutter, heldRows, continuity, captureRecovery);
         spool = new RunSpool(context, options, directory, cursor, continuity, progress, recovery::reportHole);
-        sender = new SegmentSender(options, spool.source, progress, acknowledged, continuity);
+        sender = new SegmentSender(
+                options,
+                spool.source,
+                progress,
+                acknowledged,
+                continuity,
+                cutter,
+                new GapFiles(context.stateFiles(), context.target().getCreationTime()));
     }
 
     /**
@@ -331,7 +338,7 @@ final class IngestRun implements AutoCloseable {
         recordAcknowledgements(feed);
         feed.finishInput();
         if (options.mode() == Mode.FOLLOWED_FILE || (endsWithinBlock && !options.writesSpool())) {
-            progress.storeGapRows(heldRows.ownRows.releaseAllRows(), continuity.getInputId());
+            sender.storeGapRows(heldRows.ownRows.releaseAllRows());
         }
         recovery.reportMissingSpans(cutter.listCursors());
         recovery.deleteFinishedSpools(spool.source, heldRows.getNextTime());

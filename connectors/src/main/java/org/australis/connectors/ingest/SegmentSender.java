@@ -1,12 +1,15 @@
 package org.australis.connectors.ingest;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.client.Source;
 import org.australis.connectors.ingest.SegmentCutter.Omission;
@@ -14,7 +17,6 @@ import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Hole;
-import org.jspecify.annotations.Nullable;
 
 /** Sends the steps of a {@link SegmentCutter}, stores the rows that they omit, and applies {@code --on-gap}. */
 final class SegmentSender {
@@ -26,6 +28,8 @@ final class SegmentSender {
     private final IngestProgress progress;
     private final AcknowledgedBoundary acknowledged;
     private final Continuity continuity;
+    private final SegmentCutter cutter;
+    private final GapFiles gapFiles;
     private final boolean abandonsGaps;
 
     /** The streams that have an intent of this run. */
@@ -35,14 +39,17 @@ final class SegmentSender {
     private long sentBoundary = Timestamps.BEGINNING;
     private long unadmittedBacklogBytes;
     private boolean hasOmittedSpan;
-    private @Nullable Long lastGapEnd;
 
     SegmentSender(
             IngestOptions options,
             Source source,
             IngestProgress progress,
             AcknowledgedBoundary acknowledged,
-            Continuity continuity) {
+            Continuity continuity,
+            SegmentCutter cutter,
+            GapFiles gapFiles) {
+        this.cutter = cutter;
+        this.gapFiles = gapFiles;
         this.options = options;
         this.source = source;
         this.progress = progress;
@@ -58,13 +65,15 @@ final class SegmentSender {
 
     /** Makes the omitted rows and the gaps of a step durable. Call it first. */
     void storeOmissions(SegmentCutter.Step step) {
-        selectGapFile(step);
-        step.omittedRows().forEach(this::storeOmittedRows);
         if (!step.streamsByGap().isEmpty()) {
-            // A later run ignores the held rows before the end of a gap, so the earlier segments must be durable.
+            // A later run must find the same start of the gap, and ignores the held rows before its end.
             if (options.writesSpool()) {
                 source.sync();
             }
+            gapFiles.recordGaps(step.streamsByGap());
+        }
+        step.omittedRows().forEach(this::storeOmittedRows);
+        if (!step.streamsByGap().isEmpty()) {
             step.streamsByGap().forEach(this::applyGapPolicy);
             progress.retryWrite(acknowledged::storeBoundary);
         }
@@ -121,21 +130,17 @@ final class SegmentSender {
         sentBoundary = Math.max(sentBoundary, to);
     }
 
-    /** A file with the rows of two gaps would fill both when it is used for one. */
-    private void selectGapFile(SegmentCutter.Step step) {
-        if (step.streamsByGap().isEmpty()) {
-            return;
+    /** Stores rows of a span that stays a hole. */
+    void storeGapRows(Batch rows) {
+        progress.retryWrite(gapFiles::storeIds);
+        Map<String, IntArrayList> rowsById = new TreeMap<>();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            String stream =
+                    Objects.requireNonNull(cutter.findCursor(rows, row)).stream.name();
+            rowsById.computeIfAbsent(gapFiles.selectId(stream, continuity.getInputId()), _ -> new IntArrayList())
+                    .add(row);
         }
-        Set<SegmentCutter.Gap> gaps = step.streamsByGap().keySet();
-        long from = gaps.stream().mapToLong(gap -> gap.span().from()).min().orElseThrow();
-        if (lastGapEnd == null || from > lastGapEnd) {
-            progress.beginGap(
-                    Collections.min(step.streamsByGap().values().stream()
-                            .flatMap(List::stream)
-                            .toList()),
-                    from);
-        }
-        lastGapEnd = gaps.stream().mapToLong(gap -> gap.span().to()).max().orElseThrow();
+        rowsById.forEach((id, indexes) -> progress.storeGapRows(SegmentCutter.selectRows(rows, indexes), id));
     }
 
     private void storeOmittedRows(Omission omission, Batch rows) {
@@ -143,7 +148,7 @@ final class SegmentSender {
         switch (omission == Omission.IN_GAP && abandonsGaps ? Omission.ABANDONED : omission) {
             case UNCOMPARED -> progress.storeRejectedRows(rows, "another input has committed the span of rows");
             case ABANDONED -> progress.storeAbandonedRows(rows);
-            case IN_GAP -> progress.storeGapRows(rows, continuity.getInputId());
+            case IN_GAP -> storeGapRows(rows);
         }
     }
 

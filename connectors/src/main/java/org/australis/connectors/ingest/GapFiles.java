@@ -1,0 +1,95 @@
+package org.australis.connectors.ingest;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.australis.core.time.Span;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the ID of {@code TABLE.gap.ID.jsonl} for each stream's gap. The choice is stored before the first row, so every run that is
+ * within the same gap continues that file, whichever streams it has, and adds no row twice.
+ */
+final class GapFiles {
+    /** Each line has the ID of a file, the start of a gap, its stream and a semicolon, which a crash may have cut off. */
+    private static final String INDEX_SUFFIX = "gap-files.v1";
+
+    private record StreamGap(long from, String stream) {
+        String formatKey() {
+            return from + " " + RunDirectory.encodeName(stream) + ";";
+        }
+    }
+
+    private final StateFiles stateFiles;
+    private final long tableCreationTime;
+    /** The gaps of the last step that has had any. */
+    private final Map<String, StreamGap> gapsByStream = new TreeMap<>();
+
+    private final Map<StreamGap, String> storedIds = new HashMap<>();
+    private @Nullable Long lastGapEnd;
+    /** The file of the streams that have none yet. */
+    private @Nullable String currentId;
+
+    GapFiles(StateFiles stateFiles, long tableCreationTime) {
+        this.stateFiles = stateFiles;
+        this.tableCreationTime = tableCreationTime;
+    }
+
+    /** A file with the rows of two gaps would fill both when it is used for one, so a later gap gets another. */
+    void recordGaps(Map<SegmentCutter.Gap, List<String>> streamsByGap) {
+        List<Span> spans =
+                streamsByGap.keySet().stream().map(SegmentCutter.Gap::span).toList();
+        if (lastGapEnd != null && spans.stream().mapToLong(Span::from).min().orElseThrow() > lastGapEnd) {
+            currentId = null;
+            storedIds.clear();
+        }
+        lastGapEnd = spans.stream().mapToLong(Span::to).max().orElseThrow();
+        gapsByStream.clear();
+        streamsByGap.forEach((gap, streams) -> streams.forEach(
+                stream -> gapsByStream.put(stream, new StreamGap(gap.span().from(), stream))));
+    }
+
+    /** Makes the files of the recorded gaps durable. Call it before their rows are stored. */
+    void storeIds() {
+        List<StreamGap> newGaps = gapsByStream.values().stream()
+                .filter(gap -> !storedIds.containsKey(gap))
+                .toList();
+        if (newGaps.isEmpty()) {
+            return;
+        }
+        Map<String, String> idsByKey = new HashMap<>();
+        stateFiles.readLines(INDEX_SUFFIX).stream()
+                .map(line -> line.split(" ", 2))
+                .filter(fields -> fields.length == 2)
+                .forEach(fields -> idsByKey.put(fields[1], fields[0]));
+        String id = Objects.requireNonNullElseGet(
+                currentId,
+                () -> newGaps.stream()
+                        .map(gap -> idsByKey.get(gap.formatKey()))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElseGet(() -> StateFiles.computeDigest(tableCreationTime + " "
+                                        + newGaps.getFirst().formatKey())
+                                .toString()));
+        stateFiles.appendLines(
+                INDEX_SUFFIX,
+                newGaps.stream()
+                        .filter(gap -> !idsByKey.containsKey(gap.formatKey()))
+                        .map(gap -> id + " " + gap.formatKey())
+                        .toList());
+        currentId = id;
+        newGaps.forEach(gap -> storedIds.put(gap, idsByKey.getOrDefault(gap.formatKey(), id)));
+    }
+
+    /** Rows of an older hole go to the file of the last gap, or else of {@code inputId}. */
+    String selectId(String stream, @Nullable String inputId) {
+        String id = gapsByStream.containsKey(stream) ? storedIds.get(gapsByStream.get(stream)) : currentId;
+        if (id == null) {
+            id = Objects.requireNonNullElseGet(inputId, RunDirectory::createUniqueName);
+            currentId = id;
+        }
+        return id;
+    }
+}
