@@ -11,3 +11,5 @@ Admitted by the manual, and listed by a review of the caveats, by a model. They 
 **Costs.** Each reset, also that of a health check, leaves a gap. A cursor with a loss has the new field `lost_spans`, which earlier releases refuse. Datagrams wait up to 2 ms.
 
 **Tests.** `ListenCommandTest.aResetConnectionLeavesAGap` and `.droppedDatagramsLeaveAGap`.
+
+**Why nothing covers two clean connections.** A sender that drops a row makes the same system calls as one that never had it. A gap at each close would stop the stable output of every sender that connects once per block, which the manual permits.

@@ -1,13 +1,32 @@
 # U12: Lines that another program reads from an anonymous pipe leave no gap
 
-Status: open
+Status: open only for a program that stops just before a line feed
 
 Admitted by the journal, and listed by a review of the caveats, by a model. The test reproduces it with `read` between two agents.
 
-**Cause.** The same pipe counts as a proof of continuity.
+**Cause.** The same pipe counted as a proof of continuity.
 
-**Fix.** None is possible. A pipe has no count of the bytes that have passed it, and an anonymous one reports no events while no agent runs. So the second agent finds the same as after a producer that has not written those lines. Dropping the proof would stop stable output at every restart of a supervised agent. The user's own command line gives the other program the pipe.
+**Wrong guess.** That no fix was possible, since a pipe has no count of the bytes that have passed it. The agent can leave a byte in it.
 
-**Costs.** None.
+**Fix.** `AnonymousPipe` only copies the last line feed to the spool. The next `splice` overwrites that copy, so after any kill the pipe begins with a line feed if the spool ends with one.
+A run that does not find it reports a loss, as a socket does: one bad row and a gap. That notices every program that reads lines, or all that the pipe has.
 
-**Tests.** `AgentHandoverTest.linesThatAnotherProgramTakesFromThePipeLeaveAGap` is expected to fail.
+**Costs.** The pipe is never empty, so an idle agent polls it every 5 ms instead of blocking, which is added to the latency. A later reader of the pipe gets one empty line. A capture of an earlier release continues as before.
+A run of 64 blank lines can lose one to a kill between the two writes.
+
+**Tests.** `AgentHandoverTest.linesThatAnotherProgramTakesFromThePipeLeaveAGap`. `.aProgramThatStopsReadingJustBeforeALineFeedLeavesAGapToo` is expected to fail.
+
+## Counterexample to what remains
+
+The first agent is killed and leaves the bytes S in the pipe.
+
+| History | The producer writes | Another program reads | Right outcome |
+|---|---|---|---|
+| 1 | `kept\n` | Nothing | Continue. |
+| 2 | Lost rows that end with S, and `kept\n` | All that precedes the second S | Leave a gap. |
+
+In both, the second agent finds the same spool, and S and `kept\n` in the same pipe. Linux has no count of a pipe's bytes, since 6.15 no access time of an anonymous one, and no events without a process that watches.
+So it must act alike, and a gap in history 1 is one at every restart, against the documented proof.
+
+A longer S would make history 2 rarer, but not impossible. With one line feed, a program that reads a fixed number of bytes meets it with a chance of one in the length of a line.
+S is empty, and any reader is missed, before the first line feed, if lines end with a carriage return alone, or after a kill between the two writes.

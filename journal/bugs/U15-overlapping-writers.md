@@ -6,10 +6,25 @@ Admitted by the manual, and listed by a review of the caveats, by a model. `4` a
 
 **Cause.** The kernel shows the end of a writer only while the pipe has no other.
 
-**Fix.** inotify reports each close. If one is the first event after the agent has seen a fragment, the line that begins with it is a bad row. The rest is not read as a line by itself, since the writer that has closed may have been another.
+**Fix.** inotify reports each open, write and close. A line is a bad row if the pipe ends within it, and either the next event is a close or the last one was. The rest is not read as a line by itself, since the writer that has closed may have been another.
 
-**Still open, and no fix is possible.** If both writes precede the next look of the agent, the bytes and the events equal those of two writers of whole lines. Rejecting those would reject every `echo >> pipe` beside another writer.
+**Failed attempt.** The first rule alone needed a look between the fragment and the close, which follows within microseconds. So it missed the usual case, even if the other writer came seconds later.
 
 **Costs.** The other writer's first line is part of the bad row.
 
-**Tests.** `ByteSpoolTest.anotherWriterDoesNotCompleteTheLineOfOneThatHasClosedThePipe`. `.aFragmentThatTheReaderHasNotSeenIsNotJoinedEither` is expected to fail.
+**Tests.** `ByteSpoolTest.anotherWriterDoesNotCompleteTheLineOfOneThatHasClosedThePipe` and `.anotherWriterDoesNotCompleteAFragmentThatIsFirstSeenAfterItsClose`. `.aFragmentThatTheReaderHasNotSeenIsNotJoinedEither` is expected to fail.
+
+## Counterexample to what remains
+
+It remains if another process writes or opens the pipe before the agent has looked at the fragment.
+
+| History | Writer A, which then closes | Writer B | Right outcome |
+|---|---|---|---|
+| 1 | `441\n` | `5\n` | Two rows |
+| 2 | `4` | `41\n5\n` | A bad row |
+
+Both give the bytes `441\n5\n` and the events write, close, write. An event has no length, and the kernel merges both writes into one buffer of the pipe. So the agent must act alike,
+and history 1 is any two `echo > pipe`, which the manual permits.
+
+Counting lines and events does not decide the case of one line either: the kernel queues a write's event only after its bytes are readable, so the first event may belong to a line that the agent has already moved.
+For the same reason, a fragment after a close and an open may be the start of the new writer's line.

@@ -166,19 +166,33 @@ class AgentHandoverTest extends SingleNodeFixture {
         assertThat(readRecord("twins")).isEqualTo("1,11,10 1,11,10");
     }
 
-    /** A pipe has no count of the bytes that have passed it. */
+    /** The first {@code read} takes the line feed that the agent has left. */
+    @Test
+    void linesThatAnotherProgramTakesFromThePipeLeaveAGap() throws Exception {
+        assertTakenLineLeavesGap("taken", "read line; read line");
+    }
+
+    /** The pipe then begins with a line feed, as if nobody had read from it. */
     @Test
     @ExpectedToFail(value = "U12", withExceptions = AssertionError.class)
-    void linesThatAnotherProgramTakesFromThePipeLeaveAGap() throws Exception {
-        createTable("taken", 1);
-        Process agents = startTwoAgentsOnOnePipe("taken", "read line");
+    void aProgramThatStopsReadingJustBeforeALineFeedLeavesAGapToo() throws Exception {
+        int byteCount = (formatTime(4) + ",1,40\n").length();
+        assertTakenLineLeavesGap("taken_exactly", "dd bs=1 count=" + byteCount + " of=/dev/null");
+    }
+
+    /** The loss is a bad row, which stops the second agent. */
+    private static void assertTakenLineLeavesGap(String table, String script) throws Exception {
+        createTable(table, 1);
+        Process agents = startTwoAgentsOnOnePipe(table, script + "; \"$@\"");
         try (Writer producer = agents.outputWriter(StandardCharsets.UTF_8)) {
             producer.append(formatRows("1,1,10", "2,1,x")).flush();
             agents.inputReader(StandardCharsets.UTF_8).readLine();
             producer.append(formatTime(4) + ",1,40\n" + formatTime(9) + ",1,90\n");
         }
         agents.waitFor();
-        assertThat(listStatuses("taken").getFirst().listHoles()).isNotEmpty();
+        assertThat(listStatuses(table).getFirst().listHoles())
+                .anyMatch(hole -> hole.from() <= GapTest.createSpan(4, 5).from()
+                        && hole.to() > GapTest.createSpan(4, 5).from());
     }
 
     /** A shell runs {@code script} between them, after it has printed a line. */

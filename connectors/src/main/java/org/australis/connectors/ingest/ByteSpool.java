@@ -56,6 +56,10 @@ final class ByteSpool implements ByteSink {
         long consumedOffset;
 
         long consumedNanos = System.nanoTime();
+        /** The size at {@link #drainNanos}, when no byte was waiting for the listener; or -1. */
+        long drainedSize = -1;
+
+        long drainNanos;
         boolean hasEnded;
     }
 
@@ -136,7 +140,7 @@ final class ByteSpool implements ByteSink {
     public void appendBytes(long number, byte[] bytes, int length) throws IOException {
         ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
         while (buffer.hasRemaining()) {
-            appendBytes(number, (file, offset) -> {
+            appendBytes(number, true, (file, offset) -> {
                 try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                     return channel.write(buffer, offset);
                 }
@@ -144,8 +148,8 @@ final class ByteSpool implements ByteSink {
         }
     }
 
-    /** Runs {@code write} at the end of a connection, and repeats it while it fails, as on a full disk. */
-    void appendBytes(long number, FileWrite write) throws IOException {
+    /** Runs {@code write} at the end of a connection, and repeats it while it fails, as on a full disk. Unless it {@code mayBeginFile}, it gets the file of the last byte. */
+    void appendBytes(long number, boolean mayBeginFile, FileWrite write) throws IOException {
         Connection connection;
         long fileOffset;
         synchronized (this) {
@@ -154,8 +158,10 @@ final class ByteSpool implements ByteSink {
             waitUntil(() -> number != RowChunk.NO_CONNECTION || canAppendBytes(number));
             requireNotStopped();
             activeWriteCount++;
-            fileOffset = Objects.requireNonNullElse(
-                    connection.fileOffsets.higher(connection.size - MAX_FILE_BYTES), connection.size);
+            fileOffset = mayBeginFile
+                    ? Objects.requireNonNullElse(
+                            connection.fileOffsets.higher(connection.size - MAX_FILE_BYTES), connection.size)
+                    : connection.fileOffsets.last();
         }
         Path file = getPath(number, fileOffset);
         int byteCount = 0;
@@ -173,10 +179,38 @@ final class ByteSpool implements ByteSink {
         }
     }
 
+    /** Returns whether the last file of the bytes outside connections ends with a line feed. */
+    synchronized boolean endsWithLineFeed() throws IOException {
+        Connection connection = Objects.requireNonNull(connections.get(RowChunk.NO_CONNECTION));
+        if (connection.fileOffsets.isEmpty() || connection.size == connection.fileOffsets.last()) {
+            return false;
+        }
+        long fileOffset = connection.fileOffsets.last();
+        try (FileChannel channel = FileChannel.open(getPath(RowChunk.NO_CONNECTION, fileOffset))) {
+            ByteBuffer lastByte = ByteBuffer.allocate(1);
+            return channel.read(lastByte, connection.size - 1 - fileOffset) == 1 && lastByte.get(0) == '\n';
+        }
+    }
+
     @Override
     public synchronized void endConnection(long number) {
         Optional.ofNullable(connections.get(number)).ifPresent(connection -> connection.hasEnded = true);
         notifyAll();
+    }
+
+    @Override
+    public synchronized void recordDrain(long number) {
+        Connection connection = connections.get(number);
+        if (connection != null) {
+            connection.drainedSize = connection.size;
+            connection.drainNanos = System.nanoTime();
+        }
+    }
+
+    /** See {@link LiveInput#findDrainedOffset}. */
+    synchronized long findDrainedOffset(long number, long nanos) {
+        Connection connection = connections.get(number);
+        return connection != null && connection.drainNanos - nanos >= 0 ? connection.drainedSize : -1;
     }
 
     @Override

@@ -63,6 +63,7 @@ final class Capture implements LiveInput, Closeable {
         if (directory == null || lock == null) {
             directory = CaptureDirectory.selectNew(root, table);
             lock = directory.createAndLock();
+            directory.setFlag(CaptureDirectory.Flag.KEEPS_LINE_FEED, description.pipeId() != null);
         }
         directory.storeDescription(description);
         directory.setFlag(CaptureDirectory.Flag.FAILED, false);
@@ -160,6 +161,11 @@ final class Capture implements LiveInput, Closeable {
     @Override
     public boolean isIdleSince(long connection, long nanos) {
         return spool.isIdleSince(connection, nanos);
+    }
+
+    @Override
+    public long findDrainedOffset(long connection, long nanos) {
+        return spool.findDrainedOffset(connection, nanos);
     }
 
     @Override

@@ -22,7 +22,9 @@ record CaptureDirectory(Path path) {
         /** The producer has closed the pipe. */
         ENDED,
         /** A bad row has stopped the run of a pipe. Its producer may be run again, so only a run of the same pipe continues. */
-        FAILED
+        FAILED,
+        /** The runs read an {@link AnonymousPipe}. Those of earlier releases have left no line feed in it. */
+        KEEPS_LINE_FEED
     }
 
     /** What another run needs to parse the bytes. {@code pipeId} is that of an anonymous pipe. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.australis.connectors.input.Rejection;
@@ -16,6 +17,7 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how far the boundary of live input may advance, and rejects the rows behind it. Each file, pipe, socket and partition has
@@ -54,6 +56,9 @@ public final class DisorderFilter {
     private long earliestTime = Timestamps.END;
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
+    /** A marker that may have been beyond {@code max_clock_skew} when it arrived. The next marker, or an ordinary row before its time, discounts it. */
+    private @Nullable RowChunk suspectMarker;
+
     private String boundaryOrigin = "";
     private PrecedingRows precedingRows;
 
@@ -140,7 +145,32 @@ public final class DisorderFilter {
         }
     }
 
+    /** Counts the suspect rows and the suspect marker that nothing has discounted, unless they are after {@code clockTime}. */
+    void acceptSuspects(long clockTime) {
+        progress.acceptSuspectRows(clockTime);
+        acceptSuspectMarker(clockTime);
+    }
+
+    private void acceptSuspectMarker(long reachedTime) {
+        if (suspectMarker != null && suspectMarker.getTime(0) <= reachedTime) {
+            applyMarker(suspectMarker.getTime(0), suspectMarker);
+        }
+    }
+
+    private void offerMarker(long time, RowChunk chunk, LongUnaryOperator arrivalTimes) {
+        // Markers alone may have advanced the boundary far beyond the latest row.
+        if (chunk.getMarker().equals(OptionalLong.of(time))
+                && !chunk.isUntimedMarker()
+                && time > chunkFilter.computeTimeLimit(declaredBoundary)
+                && isSuspect(chunk, 0, arrivalTimes)) {
+            suspectMarker = chunk;
+        } else {
+            applyMarker(time, chunk);
+        }
+    }
+
     private void applyMarker(long time, RowChunk chunk) {
+        suspectMarker = null;
         if (time == RowChunk.AFTER_LATEST_ROW) {
             progress.acceptSuspectRows(Timestamps.END);
         }
@@ -179,7 +209,7 @@ public final class DisorderFilter {
             }
         }
         progress.beginChunk(chunk.getConnection());
-        markers.addChunk(chunk).ifPresent(time -> applyMarker(time, chunk));
+        markers.addChunk(chunk).ifPresent(time -> offerMarker(time, chunk, arrivalTimes));
         Batch rows = chunk.getRows();
         List<Rejection> rejections = new ArrayList<>(chunk.getRejections());
         int[] acceptedRows = new int[rows.rowCount()];
@@ -194,7 +224,12 @@ public final class DisorderFilter {
                 acceptedRows[acceptedCount++] = row;
                 precedingRows.addRow(time);
                 losses.addRow(time, getBoundary());
-                progress.addRow(time, isSuspect(chunk, row, arrivalTimes));
+                boolean isSuspect = isSuspect(chunk, row, arrivalTimes);
+                progress.addRow(time, isSuspect);
+                if (!isSuspect) {
+                    acceptSuspectMarker(time);
+                    suspectMarker = null;
+                }
                 earliestTime = Math.min(earliestTime, time);
                 latestTime = Math.max(latestTime, time);
             } else {

@@ -192,7 +192,10 @@ public final class Ingest implements Closeable {
             throws IOException, InterruptedException {
         Path root = options.usesSpool() ? options.spoolRoot() : Files.createTempDirectory("australis-input");
         try (Capture capture = Capture.openForWriting(root, table, description, messages)) {
-            capture.startReceiving(receiver);
+            capture.startReceiving(
+                    capture.directory.hasFlag(CaptureDirectory.Flag.KEEPS_LINE_FEED)
+                            ? AnonymousPipe::receiveBytes
+                            : receiver);
             ownCaptureName = capture.directory.getName();
             try {
                 if (connectTable().reference()) {

@@ -17,6 +17,11 @@ interface LiveInput {
         return true;
     }
 
+    /** Returns an offset after every byte of a connection that had arrived by {@code nanos}, or -1 if none is known. */
+    default long findDrainedOffset(long connection, long nanos) {
+        return -1;
+    }
+
     default boolean hasConnectionAfter(long connection) {
         return false;
     }

@@ -91,7 +91,7 @@ public final class Pipes {
                 int byteCount = pipe.waitForLines();
                 if (byteCount > 0) {
                     spool.appendBytes(
-                            RowChunk.NO_CONNECTION, (file, offset) -> pipe.moveBytes(file, offset, byteCount));
+                            RowChunk.NO_CONNECTION, true, (file, offset) -> pipe.moveBytes(file, offset, byteCount));
                     hasWriterBytes = true;
                     continue;
                 } else if (byteCount < 0 && path == null) {

@@ -36,6 +36,7 @@ final class ReaderFeed implements RowFeed {
     private final InputReader reader;
     private final BoundaryOptions options;
     private final ChunkFilter chunkFilter;
+    private final boolean joinsProducer;
     private final @Nullable LiveInput liveInput;
 
     /** Null for files, which are read whole and so have no late rows. */
@@ -64,6 +65,7 @@ final class ReaderFeed implements RowFeed {
             @Nullable LiveInput liveInput,
             @Nullable InputCursor start) {
         this.liveInput = liveInput;
+        joinsProducer = mode.joinsProducer();
         this.chunkFilter = chunkFilter;
         this.reader = reader;
         this.filter = filter;
@@ -72,10 +74,7 @@ final class ReaderFeed implements RowFeed {
         idleTime = start == null ? Timestamps.END : start.findStartTime();
         if (filter != null) {
             filter.restoreState(state.times(), state.positions().keySet());
-            // A file has no queue of rows that precede its loss.
-            if (!mode.joinsProducer()) {
-                filter.losses.endLoss();
-            }
+            endOrderedLoss(filter);
         }
         clockStartNanos = System.nanoTime() + Objects.requireNonNullElse(options.maxLagNanos(), 0L);
     }
@@ -108,6 +107,7 @@ final class ReaderFeed implements RowFeed {
         }
         hasLossSinceProposal |= chunk.isLoss();
         Batch rows = filter.filterRows(chunk, _ -> idleTime, rejections);
+        endOrderedLoss(filter);
         confirmProposal(filter, Math.max(state.connectionCount(), chunk.getConnection()));
         state = state.addChunk(chunk, filter.getState());
         hasReturnedRows |= !rows.isEmpty();
@@ -171,13 +171,20 @@ final class ReaderFeed implements RowFeed {
         reader.close();
     }
 
+    /** A file or an anonymous pipe has no queue of rows that precede its loss. */
+    private void endOrderedLoss(DisorderFilter target) {
+        if (!joinsProducer) {
+            target.losses.endLoss();
+        }
+    }
+
     /**
      * The only place where the absence of input advances a boundary. It needs a poll of the source after the proposal, so no
      * delay of the agent counts as idleness. {@code connectionCount} connections have begun.
      */
     private void confirmProposal(DisorderFilter target, long connectionCount) {
         if (reader.hasEnded()) {
-            target.progress.acceptSuspectRows(chunkFilter.readClock());
+            target.acceptSuspects(chunkFilter.readClock());
             target.progress.endInput();
         }
         Proposal last = proposal;
@@ -191,6 +198,9 @@ final class ReaderFeed implements RowFeed {
         boolean isDrained = !liveInput.mayHaveUnreadBytes();
         long idlePeriod = reader.getIdlePeriod();
         if (last != null) {
+            target.progress.creditParsedConnections(
+                    connection -> liveInput.findDrainedOffset(connection, last.nanos()),
+                    connection -> state.getPosition(connection).offset());
             target.progress.endInterval(
                     last.latestRowTime(),
                     connection -> liveInput.isIdleSince(connection, last.nanos()),
@@ -198,7 +208,7 @@ final class ReaderFeed implements RowFeed {
                     liveInput.hasConnectionAfter(connectionCount));
             if (isDrained && idlePeriod != ReadActivity.BUSY && idlePeriod == last.idlePeriod()) {
                 idleTime = last.clockTime();
-                target.progress.acceptSuspectRows(idleTime);
+                target.acceptSuspects(idleTime);
                 if (last.clockBoundary() != Timestamps.BEGINNING) {
                     target.advanceClockBoundary(last.clockBoundary());
                 }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.time.Timestamps;
 
@@ -17,6 +18,9 @@ final class RowProgress {
     /** That many consecutive suspect rows are no fault of a clock. It bounds the rows that are held while a backlog is read. */
     private static final int MAX_SUSPECT_ROW_COUNT = 10_000;
 
+    /** A connection has reached {@code time} once it is parsed up to {@code offset} without a valid row. */
+    private record Credit(long time, long offset) {}
+
     private final int senderCount;
 
     /** The time that each open connection has reached. It is empty with one sender. */
@@ -24,6 +28,10 @@ final class RowProgress {
 
     /** Those that have had an accepted row since the last interval. */
     private final Set<Long> connectionsWithRows = new HashSet<>();
+
+    private final Map<Long, Credit> creditsByConnection = new HashMap<>();
+    /** The time with which the previous interval began. */
+    private long previousIntervalTime = Timestamps.BEGINNING;
 
     private boolean hasChunkRow;
 
@@ -95,10 +103,12 @@ final class RowProgress {
         timesByConnection.put(connection, connectionTime);
         if (hasChunkRow) {
             connectionsWithRows.add(connection);
+            creditsByConnection.remove(connection);
         }
         confirmSlowestTime();
         if (endsConnection) {
             timesByConnection.remove(connection);
+            creditsByConnection.remove(connection);
             endedTime = connectionTime == Timestamps.BEGINNING ? endedTime : Math.min(endedTime, connectionTime);
         }
     }
@@ -111,6 +121,28 @@ final class RowProgress {
     }
 
     /**
+     * Advances the connections that deliver only bad rows, and so are never idle. Call it before {@link #endInterval}. It uses the
+     * time of the previous interval, so that a sender which the agent had blocked has continued since.
+     *
+     * @param drainedOffsets gives an offset after every byte that a connection had when the current interval began, or -1
+     * @param parsedOffsets gives the offset after the last chunk of a connection
+     */
+    void creditParsedConnections(LongUnaryOperator drainedOffsets, LongUnaryOperator parsedOffsets) {
+        timesByConnection.replaceAll((number, reached) -> {
+            long drainedOffset = drainedOffsets.applyAsLong(number);
+            if (drainedOffset >= 0 && !connectionsWithRows.contains(number)) {
+                creditsByConnection.putIfAbsent(number, new Credit(previousIntervalTime, drainedOffset));
+            }
+            Credit credit = creditsByConnection.get(number);
+            if (credit == null || parsedOffsets.applyAsLong(number) < credit.offset()) {
+                return reached;
+            }
+            creditsByConnection.remove(number);
+            return Math.max(reached, credit.time());
+        });
+    }
+
+    /**
      * Ends an interval that began when the latest row had {@code time}. {@code isIdle} tells which connections were idle throughout.
      * If everything that has arrived {@code isParsed}, one that has had no valid row counts as idle too. */
     void endInterval(long time, LongPredicate isIdle, boolean isParsed, boolean hasWaitingConnection) {
@@ -119,6 +151,7 @@ final class RowProgress {
                         ? Math.max(reached, time)
                         : reached);
         connectionsWithRows.clear();
+        previousIntervalTime = time;
         if (!hasWaitingConnection) {
             waitingTime = Math.max(waitingTime, Math.min(time, endedTime));
         }

@@ -23,7 +23,7 @@ public record Input(String name, String filename, Content content, Framing frami
     /** In FOLLOWED and SOCKET input, it follows the bytes of a writer or a datagram. No record extends across it. */
     public static final String WRITER_END = "\0\n";
 
-    /** In SOCKET input, it begins a line with the cause for which bytes are missing at this position. */
+    /** In SOCKET and PIPE input, it begins a line with the cause for which bytes are missing at this position. */
     public static final String LOSS_PREFIX = "\0lost: ";
 
     /** Where the bytes of an input may end. */

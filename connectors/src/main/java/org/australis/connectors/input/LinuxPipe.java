@@ -30,6 +30,7 @@ public final class LinuxPipe implements Closeable {
     public static final int BROKEN_LINE = -2;
 
     private static final long MAX_PEEK_BYTES = 2L * Input.MAX_RECORD_BYTES;
+    private static final int MAX_BLANK_LINE_COUNT = 64;
     private static final int POLL_TIMEOUT_MILLIS = 20;
     private static final long MIN_BACKOFF_NANOS = 20_000;
     private static final long MAX_BACKOFF_NANOS = 5_000_000;
@@ -69,8 +70,12 @@ public final class LinuxPipe implements Closeable {
     /** Whether the pipe has had only the start of a line, and {@link #events} had no earlier write left to report. */
     private boolean hasFragment;
 
-    /** Whether a writer has closed the pipe in that state. Another may have completed its line. */
+    /** Whether a writer has closed the pipe within a line. Another may have completed that line. */
     private boolean isLineBroken;
+    /** The number of bytes in the pipe before that line. */
+    private int intactByteCount;
+    /** Whether the last event is a close, after which no call has compared the content yet. */
+    private boolean hasNewClose;
 
     private long backoffNanos = MIN_BACKOFF_NANOS;
 
@@ -95,11 +100,42 @@ public final class LinuxPipe implements Closeable {
      * {@link #BROKEN_LINE}. They end within a line only if no writer could complete that line otherwise.
      */
     public int waitForLines() throws IOException {
+        return waitForLines(0, false);
+    }
+
+    /**
+     * Like {@link #waitForLines()}, for a caller that leaves {@code keptByteCount} bytes in the pipe. The result includes them, but they
+     * are no new input. Unless many follow, blank lines wait for the next line, so that the last two bytes are not both line feeds.
+     */
+    public int waitForLinesAfter(int keptByteCount) throws IOException {
+        return waitForLines(keptByteCount, true);
+    }
+
+    /** Returns whether the next byte of the pipe is a line feed. It does not wait. */
+    public boolean beginsWithLineFeed() throws IOException {
+        int byteCount = calls.callFunction(TEE, descriptor, copyWriteDescriptor, 1L, SPLICE_F_NONBLOCK);
+        return byteCount > 0
+                && calls.callFunction(SystemCalls.READ, copyReadDescriptor, peekedBytes, 1L) > 0
+                && isLineFeed(0);
+    }
+
+    /** {@code index} is that of a byte which the last wait has counted. */
+    public boolean isLineFeed(int index) {
+        return peekedBytes.get(JAVA_BYTE, index) == '\n';
+    }
+
+    private int waitForLines(int keptByteCount, boolean defersBlankLines) throws IOException {
+        if (intactByteCount > 0) {
+            return intactByteCount;
+        }
         boolean isHungUp = (pollEvents(descriptor, POLLIN, POLL_TIMEOUT_MILLIS) & POLLHUP) != 0;
-        if (events != null && !hasFragment) {
-            PipeEvents.Event _ = events.takeFirstEvent();
+        if (!hasFragment) {
+            PipeEvents.Summary _ = takeEvents();
         }
         int byteCount = calls.tryCallFunction(TEE, descriptor, copyWriteDescriptor, MAX_PEEK_BYTES, SPLICE_F_NONBLOCK);
+        if (byteCount <= 0) {
+            hasNewClose = false;
+        }
         if (byteCount == 0) {
             isLineBroken = false;
             return NO_WRITER;
@@ -108,8 +144,8 @@ public final class LinuxPipe implements Closeable {
             calls.requireTransientError();
             return 0;
         }
-        PipeEvents.Event event = events != null && hasFragment ? events.takeFirstEvent() : PipeEvents.Event.NONE;
-        isLineBroken |= event == PipeEvents.Event.CLOSE;
+        PipeEvents.Summary summary = hasFragment || hasNewClose ? takeEvents() : PipeEvents.Summary.EMPTY;
+        isLineBroken |= hasFragment && summary.first() == PipeEvents.Event.CLOSE;
         hasFragment = false;
         boolean isFull = (pollEvents(copyWriteDescriptor, POLLOUT, 0) & POLLOUT) == 0;
         calls.callFunction(SystemCalls.READ, copyReadDescriptor, peekedBytes, (long) byteCount);
@@ -119,16 +155,21 @@ public final class LinuxPipe implements Closeable {
                 return index > 0 ? index : BROKEN_LINE;
             }
         }
-        for (int end = byteCount; end > 0; end--) {
-            if (isLineEnd(end - 1)) {
-                backoffNanos = MIN_BACKOFF_NANOS;
-                return end;
-            }
+        int end = findLinesEnd(byteCount, defersBlankLines);
+        // No event has followed the close, so the pipe ends with the bytes that preceded it.
+        if (hasNewClose && summary.last() == PipeEvents.Event.NONE) {
+            hasNewClose = false;
+            isLineBroken = end < byteCount;
+            intactByteCount = isLineBroken ? end : 0;
+        }
+        if (end > keptByteCount) {
+            backoffNanos = MIN_BACKOFF_NANOS;
+            return end;
         }
         if (isHungUp || byteCount > Input.MAX_RECORD_BYTES || (isFull && !tryDoubleCapacity())) {
-            return byteCount;
+            return isHungUp && byteCount == keptByteCount ? NO_WRITER : byteCount;
         }
-        hasFragment = event == PipeEvents.Event.NONE;
+        hasFragment = summary.first() == PipeEvents.Event.NONE;
         LockSupport.parkNanos(backoffNanos);
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
         return 0;
@@ -142,7 +183,7 @@ public final class LinuxPipe implements Closeable {
                 return 0;
             }
             try {
-                return calls.callFunction(
+                int movedCount = calls.callFunction(
                         SPLICE,
                         descriptor,
                         MemorySegment.NULL,
@@ -150,6 +191,8 @@ public final class LinuxPipe implements Closeable {
                         arena.allocateFrom(JAVA_LONG, offset),
                         (long) byteCount,
                         SPLICE_F_NONBLOCK);
+                intactByteCount = Math.max(0, intactByteCount - movedCount);
+                return movedCount;
             } finally {
                 calls.tryCallFunction(SystemCalls.CLOSE, fileDescriptor);
             }
@@ -164,6 +207,25 @@ public final class LinuxPipe implements Closeable {
         for (int pipeDescriptor : new int[] {descriptor, copyReadDescriptor, copyWriteDescriptor}) {
             calls.tryCallFunction(SystemCalls.CLOSE, pipeDescriptor);
         }
+    }
+
+    private PipeEvents.Summary takeEvents() throws IOException {
+        PipeEvents.Summary summary = events == null ? PipeEvents.Summary.EMPTY : events.takeEvents();
+        hasNewClose = summary.last() == PipeEvents.Event.NONE ? hasNewClose : summary.last() == PipeEvents.Event.CLOSE;
+        return summary;
+    }
+
+    /** Returns the number of peeked bytes up to the end of their last line, or 0. */
+    private int findLinesEnd(int byteCount, boolean defersBlankLines) {
+        int end = byteCount;
+        while (end > 0 && !isLineEnd(end - 1)) {
+            end--;
+        }
+        int blankStart = end;
+        while (defersBlankLines && blankStart > 1 && isLineFeed(blankStart - 1) && isLineFeed(blankStart - 2)) {
+            blankStart--;
+        }
+        return end - blankStart < MAX_BLANK_LINE_COUNT ? blankStart : end;
     }
 
     private boolean isLineEnd(int index) {

@@ -53,7 +53,7 @@ final class MarkerConverter {
     /** Returns whether the line {@code bytes[from..to)} is a marker. */
     boolean isMarker(byte[] bytes, int from, int to) {
         return startsWith(bytes, from, to, prefixBytes)
-                || (input.framing() == Input.Framing.SOCKET && startsWith(bytes, from, to, LOSS_PREFIX_BYTES));
+                || (mayHaveLossReport() && startsWith(bytes, from, to, LOSS_PREFIX_BYTES));
     }
 
     boolean isMarker(TextRecord line) {
@@ -79,7 +79,11 @@ final class MarkerConverter {
     }
 
     private boolean isLossReport(TextRecord line) {
-        return input.framing() == Input.Framing.SOCKET && line.text().startsWith(Input.LOSS_PREFIX);
+        return mayHaveLossReport() && line.text().startsWith(Input.LOSS_PREFIX);
+    }
+
+    private boolean mayHaveLossReport() {
+        return input.framing() == Input.Framing.SOCKET || input.framing() == Input.Framing.PIPE;
     }
 
     private static boolean startsWith(byte[] bytes, int from, int to, byte[] start) {

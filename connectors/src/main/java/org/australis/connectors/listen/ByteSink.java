@@ -19,6 +19,9 @@ public interface ByteSink {
 
     void endConnection(long connection);
 
+    /** Declares that no byte of {@code connection} waits for the listener. */
+    default void recordDrain(long connection) {}
+
     /** Declares that every sender whose input was waiting at {@code startNanos} has had bytes appended since, or has no more. */
     void recordPoll(long startNanos);
 

@@ -134,10 +134,15 @@ abstract sealed class ConnectionListener implements SocketListener permits TcpLi
                 connection.number = sink.openConnection();
             }
             boolean canRead = connection.number != RowChunk.NO_CONNECTION && sink.canAppendBytes(connection.number);
-            connection.needsRead |= connection.key.interestOps() == 0;
+            connection.needsRead |=
+                    connection.key.interestOps() == 0 || selector.selectedKeys().contains(connection.key);
             connection.key.interestOps(canRead ? SelectionKey.OP_READ : 0);
-            if (canRead && (connection.needsRead || selector.selectedKeys().contains(connection.key))) {
+            // The second read shows whether the first has taken all bytes.
+            for (int index = 0; index < 2 && canRead && connection.needsRead && connection.channel.isOpen(); index++) {
                 readConnection(connection, sink);
+            }
+            if (canRead && !connection.needsRead) {
+                sink.recordDrain(connection.number);
             }
         }
         connections.removeIf(connection -> !connection.channel.isOpen());

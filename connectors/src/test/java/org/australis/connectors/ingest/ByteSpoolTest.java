@@ -60,6 +60,38 @@ class ByteSpoolTest {
         }
     }
 
+    /** The reader looks only after the close, as it usually does. */
+    @Test
+    void anotherWriterDoesNotCompleteAFragmentThatIsFirstSeenAfterItsClose() throws Exception {
+        Path path = createPipe();
+        Path moved = Files.createFile(directory.resolve("moved"));
+        try (LinuxPipe pipe = new LinuxPipe(path);
+                OutputStream second = Files.newOutputStream(path)) {
+            Files.writeString(path, "3\n4");
+            assertThat(pipe.waitForLines()).isEqualTo(2);
+            second.write("41\n5\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(pipe.moveBytes(moved, 0, 2)).isEqualTo(2);
+            assertThat(pipe.moveBytes(moved, 2, pipe.waitForLines())).isEqualTo(3);
+            assertThat(pipe.waitForLines()).isEqualTo(LinuxPipe.BROKEN_LINE);
+            assertThat(pipe.waitForLines()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void anEarlierCloseOfAnotherWriterBreaksNoLine() throws Exception {
+        Path path = createPipe();
+        try (LinuxPipe pipe = new LinuxPipe(path);
+                OutputStream second = Files.newOutputStream(path)) {
+            Files.writeString(path, "3\n");
+            second.write('4');
+            assertThat(pipe.moveBytes(Files.createFile(directory.resolve("moved")), 0, pipe.waitForLines()))
+                    .isEqualTo(2);
+            assertThat(pipe.waitForLines()).isZero();
+            second.write("1\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(pipe.waitForLines()).isEqualTo(3);
+        }
+    }
+
     @Test
     void aWriterMayCompleteItsOwnLineAndCloseThePipe() throws Exception {
         Path path = createPipe();

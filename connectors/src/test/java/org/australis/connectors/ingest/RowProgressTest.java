@@ -2,9 +2,10 @@ package org.australis.connectors.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowProgressTest {
     @Test
@@ -23,17 +24,30 @@ class RowProgressTest {
 
     /** Bad rows are stored slowly, so at a high rate some chunk is always unparsed. */
     @Test
-    @ExpectedToFail(value = "N2428", withExceptions = AssertionError.class)
     void aConnectionWhoseBadRowsNeverEndHoldsBackNoOther() {
+        assertThat(findConfirmedTime(time -> 10 * time, time -> 10 * time - 25)).isBetween(990L, 1000L);
+    }
+
+    /** Valid rows may follow in the spool or, without a drained offset, in the kernel. */
+    @Test
+    void aBacklogOfBadRowsHoldsBackAnotherConnection() {
+        assertThat(findConfirmedTime(_ -> 20_000, time -> 10 * time)).isEqualTo(Timestamps.BEGINNING);
+        assertThat(findConfirmedTime(_ -> -1, time -> 10 * time)).isEqualTo(Timestamps.BEGINNING);
+    }
+
+    /** In each of 1000 intervals, connection 1 has bad rows and connection 2 a valid one. The arguments map its time to the offsets of 1. */
+    private static long findConfirmedTime(LongUnaryOperator drainedOffsets, LongUnaryOperator parsedOffsets) {
         RowProgress progress = new RowProgress(2);
-        for (long time = 1; time <= 1000; time++) {
+        LongStream.rangeClosed(1, 1000).forEach(time -> {
             progress.beginChunk(1);
             progress.endChunk(false);
             progress.beginChunk(2);
             progress.addRow(time, false);
             progress.endChunk(false);
+            progress.creditParsedConnections(
+                    _ -> drainedOffsets.applyAsLong(time), _ -> parsedOffsets.applyAsLong(time));
             progress.endInterval(time, _ -> false, false, false);
-        }
-        assertThat(progress.getConfirmedTime()).isPositive();
+        });
+        return progress.getConfirmedTime();
     }
 }
