@@ -6,8 +6,10 @@ Found by the connectors tester, a model, on real processes. 502 of 627 rows were
 
 **Cause.** An offset without a record counts as that of a control or aborted record. A consumer cannot tell them apart.
 
-**Fix.** A compacted topic is refused, at the start and every 5 s.
+**Fix.** A compacted topic is refused, at the start and every 5 s. Without the operation `DescribeConfigs`, the policy is unknown, and the command fails at a skipped offset before a record with a key. A compacted topic accepts no record without one.
 
-**Costs.** Without the operation `DescribeConfigs`, the policy is unknown and the topic is read. Refusing it would exclude public brokers that permit only reading.
+**Costs.** Transactions with keys need `DescribeConfigs`. Refusing every unknown policy would exclude public brokers that permit only reading.
 
-**Tests.** `KafkaLossTest.aCompactedTopicIsRefused`.
+**Not covered.** A topic whose policy is changed to `delete` after it has lost unread records has the offsets of one with transactions.
+
+**Tests.** `KafkaLossTest.aCompactedTopicIsRefused` and `PartitionReaderTest.aSkippedOffsetBeforeAKeyMayBeACompactedRow`.

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.KafkaInputTest.formatJson;
 
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,6 +49,34 @@ class KafkaLossTest extends SingleNodeFixture {
         assertThat(listStatuses("truncated").getFirst().abandonedSpans()).hasSize(1);
     }
 
+    /** The group's offsets precede the last committed rows, as after a kill, and only one partition still has its share of those. */
+    @Test
+    void theRowsThatAnIntactPartitionRepeatsDoNotContradictTheRecord() throws Exception {
+        createTable("partial", 1);
+        broker.createTopic("partial", 2);
+        broker.sendValues("partial", 0, formatJson(1, 1));
+        broker.sendValues("partial", 1, formatJson(1, 1));
+        runCommand(createCommand("partial", "--exit-at-end")).assertSuccess();
+        try (Admin admin = broker.createAdmin()) {
+            Map<TopicPartition, OffsetAndMetadata> offsets = admin.listConsumerGroupOffsets("partial")
+                    .partitionsToOffsetAndMetadata()
+                    .get();
+            broker.sendValues("partial", 0, formatJson(2, 1), formatJson(3, 1));
+            broker.sendValues("partial", 1, formatJson(2, 1));
+            runCommand(createCommand("partial", "--exit-at-end")).assertSuccess();
+            admin.alterConsumerGroupOffsets("partial", offsets).all().get();
+            admin.deleteRecords(Map.of(new TopicPartition("partial", 0), RecordsToDelete.beforeOffset(3)))
+                    .all()
+                    .get();
+        }
+        broker.sendValues("partial", 0, formatJson(5, 1), formatJson(8, 1));
+
+        runCommand(createCommand("partial", "--exit-at-end", "--on-gap=abandon", "--close"))
+                .assertSuccess();
+
+        assertThat(readRecord("partial")).isEqualTo("1,11,1 1,11,1 1,11,2 1,11,2 1,11,3 1,11,8");
+    }
+
     @Test
     void theBacklogOfOneProducerMakesNoRowOfAnotherLate() throws Exception {
         createTableAndTopic("merged", 1);
@@ -62,13 +94,30 @@ class KafkaLossTest extends SingleNodeFixture {
         sendValues("rebooted", formatJson(1, 1));
         runCommand(createCommand("rebooted", "--exit-at-end")).assertSuccess();
         broker.crashAndRestart();
-        try (CommandProcess agent = startCommand(createCommand("rebooted", "--max-lag=100ms"))) {
+        assertClockIsSuspended("rebooted");
+    }
+
+    /** The second agent commits an offset of the current leader, so only its stored suspension tells the third of the outage. */
+    @Test
+    void aSecondRestartContinuesTheWaitForTheProducers() throws Exception {
+        createTableAndTopic("restarted", 1);
+        sendValues("restarted", formatJson(0, 1));
+        runCommand(createCommand("restarted", "--exit-at-end")).assertSuccess();
+        broker.crashAndRestart();
+        sendValues("restarted", formatJson(1, 1));
+        runCommand(createCommand("restarted", "--exit-at-end", "--max-lag=100ms"))
+                .assertSuccess();
+        assertClockIsSuspended("restarted");
+    }
+
+    private static void assertClockIsSuspended(String name) throws Exception {
+        try (CommandProcess agent = startCommand(createCommand(name, "--max-lag=100ms"))) {
             // Each report of progress takes 2 s.
             for (int rowCount = 1; rowCount <= 6; rowCount++) {
-                sendValues("rebooted", formatJson(2, 1));
+                sendValues(name, formatJson(2, 1));
                 agent.waitForOutput("rows read " + rowCount);
             }
-            assertThat(listStatuses("rebooted").getFirst().liveFrontier())
+            assertThat(listStatuses(name).getFirst().liveFrontier())
                     .isLessThan(GapTest.createSpan(2, 3).to());
         }
     }

@@ -192,8 +192,12 @@ final class Continuity {
 
     /** Returns the time before which this run has at most a part of the input's rows, and so can neither send nor compare a span. */
     long getAvailableFrom(ResumePoint point) {
-        boolean isContinuedTopic = mode == Mode.TOPIC && overlap == Overlap.CONTINUE;
-        return Math.min(point.boundary(), isContinuedTopic ? completeFrom : resumedRowsEnd);
+        if (mode == Mode.TOPIC && overlap == Overlap.CONTINUE) {
+            return Math.min(point.boundary(), completeFrom);
+        }
+        // One partition may lack records of the spans that the others repeat.
+        long partitionsStart = Math.min(startBoundary, options.completeFrom());
+        return Math.min(point.boundary(), mode == Mode.TOPIC && !mayFeedRepeat ? partitionsStart : resumedRowsEnd);
     }
 
     /** Returns whether a row before the boundary of {@code point} is late. Otherwise it repeats or fills a span. {@code firstRowTime} is in input order. */

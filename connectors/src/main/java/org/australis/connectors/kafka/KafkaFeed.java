@@ -1,6 +1,7 @@
 package org.australis.connectors.kafka;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -312,7 +313,7 @@ final class KafkaFeed implements RowFeed {
         });
     }
 
-    /** Kafka may have been down for as long as no agent has read it, unless each partition still has the leader of its last record. */
+    /** Kafka may have been down for as long as no agent has read it, unless each partition still has the leader of its last record. The suspension of the earlier run continues too. */
     private void recordDowntime() throws InterruptedException {
         if (input.boundaries().maxLagNanos() == null) {
             return;
@@ -323,6 +324,9 @@ final class KafkaFeed implements RowFeed {
             PartitionCheckpoint start = reader.cursor.getStart();
             boolean hasSameLeader =
                     start.fetchEnd() != null && start.fetchEnd().leaderEpoch() == epochs.getOrDefault(partition, -1);
+            if (start.reconnectEnd() != Timestamps.BEGINNING) {
+                outages.recordOutage(start.reconnectEnd() - Timestamps.fromInstant(Instant.now()), System.nanoTime());
+            }
             long lastBoundary = start.findLatestBoundary();
             if (lastBoundary != Timestamps.BEGINNING && !hasSameLeader) {
                 outages.recordOutage(clockBoundary - Math.clamp(lastBoundary, 0, clockBoundary), System.nanoTime());
@@ -333,6 +337,9 @@ final class KafkaFeed implements RowFeed {
     private void fetchRecords(long timeoutNanos) throws InterruptedException {
         readers.forEach((partition, reader) -> consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader)));
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
+        if (!probe.isCleanupPolicyKnown()) {
+            readers.forEach((partition, reader) -> reader.requireNoCompactedOffset(records.records(partition)));
+        }
         records.nextOffsets()
                 .forEach((partition, next) ->
                         Objects.requireNonNull(readers.get(partition)).cursor.recordFetch(next));
@@ -413,9 +420,16 @@ final class KafkaFeed implements RowFeed {
     }
 
     private Map<TopicPartition, OffsetAndMetadata> collectOffsets() {
+        long outageNanos =
+                input.boundaries().maxLagNanos() == null ? 0 : outages.findRemainingOutage(System.nanoTime());
+        long reconnectEnd =
+                outageNanos > 0 ? Timestamps.fromInstant(Instant.now()) + outageNanos : Timestamps.BEGINNING;
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         readers.forEach((partition, reader) -> offsets.put(
-                partition, reader.cursor.createCheckpoint(acknowledgedBoundary).encodeOffset(topicId)));
+                partition,
+                reader.cursor
+                        .createCheckpoint(acknowledgedBoundary, reconnectEnd)
+                        .encodeOffset(topicId)));
         return offsets;
     }
 }

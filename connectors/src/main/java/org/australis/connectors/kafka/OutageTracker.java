@@ -34,7 +34,7 @@ final class OutageTracker {
 
     /** Records one of the requests between two calls of {@link #recordAnswer}, whose round trips may add up to more than the timeout. */
     synchronized void recordRequest(boolean hasSucceeded, long nowNanos) {
-        hasInterruption |= !hasSucceeded || nowNanos - requestEndNanos > TopicProbe.TIMEOUT.toNanos();
+        hasInterruption = !hasSucceeded || isInterrupted(nowNanos);
         requestEndNanos = nowNanos;
     }
 
@@ -48,5 +48,15 @@ final class OutageTracker {
         }
         hasInterruption = false;
         return nowNanos - suspensionEndNanos >= 0;
+    }
+
+    /** Returns the duration for {@link #recordOutage} with which another tracker continues the suspension, or 0. An interruption counts as if it ended now. */
+    synchronized long findRemainingOutage(long nowNanos) {
+        long gapNanos = isInterrupted(nowNanos) ? Math.min(nowNanos - answerNanos, MAX_RECONNECT_NANOS) : 0;
+        return Math.max(gapNanos, suspensionEndNanos - nowNanos - maxLagNanos);
+    }
+
+    private boolean isInterrupted(long nowNanos) {
+        return hasInterruption || nowNanos - requestEndNanos > TopicProbe.TIMEOUT.toNanos();
     }
 }

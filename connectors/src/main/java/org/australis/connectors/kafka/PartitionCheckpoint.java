@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockBoundaries those of {@code --max-lag} on which an unacknowledged segment may depend, in offset order
  * @param originOffset the offset from which the group has read the partition without a gap. After a truncation it is any greater number.
  * @param fetchEnd the furthest that the group has fetched, or null if that is unknown
+ * @param reconnectEnd the time until which producers may reconnect after an outage of Kafka, or BEGINNING
  */
 record PartitionCheckpoint(
         Position position,
@@ -29,10 +30,11 @@ record PartitionCheckpoint(
         List<ClockBoundary> clockBoundaries,
         List<FutureRange> futureRanges,
         long originOffset,
-        @Nullable LogEnd fetchEnd) {
+        @Nullable LogEnd fetchEnd,
+        long reconnectEnd) {
     private static final String FORMAT_NAME = "australis/";
 
-    /** Version 1 has no clock boundaries, version 2 no origin, and version 3 no end of the fetched records. */
+    /** Version 1 has no clock boundaries, version 2 no origin, and version 3 neither {@link #fetchEnd} nor {@link #reconnectEnd}. */
     private static final String FORMAT = FORMAT_NAME + "4";
 
     private static final Pattern TOPIC_ID_SUFFIX = Pattern.compile("#([-\\w]{22})$");
@@ -71,7 +73,8 @@ record PartitionCheckpoint(
                 List.of(),
                 List.of(),
                 originOffset,
-                null);
+                null,
+                Timestamps.BEGINNING);
     }
 
     /** A run may commit to a new topic of the same name before it detects the change. */
@@ -90,11 +93,12 @@ record PartitionCheckpoint(
             return createAt(committed.offset());
         }
         if (!metadata.matches(
-                FORMAT_NAME + "[1234]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+(@\\d+@\\d+)?)?")) {
+                FORMAT_NAME + "[1234]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+(@\\d+@\\d+)?)?(!\\d+)?")) {
             throw AustralisException.corrupt("the committed offset has the metadata " + Values.quoteText(metadata)
                     + "; expected the format " + FORMAT);
         }
-        String[] stateAndOrigin = metadata.split("@", -1);
+        String[] stateAndReconnectEnd = metadata.split("!", -1);
+        String[] stateAndOrigin = stateAndReconnectEnd[0].split("@", -1);
         String[] parts = stateAndOrigin[0].split(";", -1);
         List<FutureRange> futureRanges = Arrays.stream(parts)
                 .skip(1)
@@ -119,7 +123,8 @@ record PartitionCheckpoint(
                 stateAndOrigin.length > 1 ? Long.parseLong(stateAndOrigin[1]) : 0,
                 stateAndOrigin.length > 2
                         ? new LogEnd(Long.parseLong(stateAndOrigin[2]), Integer.parseInt(stateAndOrigin[3]))
-                        : null);
+                        : null,
+                stateAndReconnectEnd.length > 1 ? Long.parseLong(stateAndReconnectEnd[1]) : Timestamps.BEGINNING);
     }
 
     OffsetAndMetadata encodeOffset(Uuid topicId) {
@@ -136,6 +141,7 @@ record PartitionCheckpoint(
                                 .collect(Collectors.joining())
                         + "@" + originOffset
                         + (fetchEnd == null ? "" : "@" + fetchEnd.offset() + "@" + fetchEnd.leaderEpoch())
+                        + (reconnectEnd == Timestamps.BEGINNING ? "" : "!" + reconnectEnd)
                         + (topicId.equals(Uuid.ZERO_UUID) ? "" : "#" + topicId));
     }
 }

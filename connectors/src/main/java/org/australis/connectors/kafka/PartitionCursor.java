@@ -171,7 +171,7 @@ final class PartitionCursor {
                 : offset - leadingPositions.getFirst().offset();
     }
 
-    PartitionCheckpoint createCheckpoint(long acknowledgedBoundary) {
+    PartitionCheckpoint createCheckpoint(long acknowledgedBoundary, long reconnectEnd) {
         long time = Math.max(acknowledgedBoundary, start.acknowledgedTime());
         while (!unacknowledgedPositions.isEmpty()
                 && unacknowledgedPositions.getFirst().latestTime() < time) {
@@ -186,7 +186,8 @@ final class PartitionCursor {
                         .toList(),
                 futureRecords.trimRanges(acknowledgedPosition.offset()),
                 start.originOffset(),
-                fetchEnd);
+                fetchEnd,
+                reconnectEnd);
     }
 
     /** A producer may set any timestamp, so one that is not after the boundary is ignored. */

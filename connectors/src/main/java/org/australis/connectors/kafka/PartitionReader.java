@@ -16,6 +16,7 @@ import org.australis.connectors.input.MessageConverter;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.kafka.PartitionCheckpoint.ClockBoundary;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 
@@ -28,6 +29,8 @@ final class PartitionReader {
     private final long endOffset;
     private final Queue<PendingChunk> chunks;
     private long submittedOffset;
+    /** The offset after the last record, or that of the start. */
+    private long recordsEndOffset;
 
     /** Those of the cursor's pending clock boundaries that no chunk applies yet. */
     private final Deque<ClockBoundary> clockBoundaries;
@@ -55,6 +58,7 @@ final class PartitionReader {
         this.endOffset = endOffset;
         this.chunks = chunks;
         submittedOffset = cursor.getOffset();
+        recordsEndOffset = submittedOffset;
         clockBoundaries = new ArrayDeque<>(cursor.listPendingClockBoundaries());
         if (cursor.isResumed()) {
             converter.markResumed();
@@ -63,6 +67,24 @@ final class PartitionReader {
 
     boolean hasEnded() {
         return cursor.getOffset() >= endOffset;
+    }
+
+    /**
+     * Throws if an offset before one of the next {@code records} may have had a row, in a topic whose cleanup policy is unknown.
+     * Transactions skip offsets too, but a compacted topic accepts no record without a key.
+     */
+    void requireNoCompactedOffset(List<ConsumerRecord<byte[], byte[]>> records) {
+        long expectedOffset = recordsEndOffset;
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            if (record.offset() > expectedOffset && record.key() != null && expectedOffset < endOffset) {
+                throw AustralisException.invalid(
+                        "partition " + record.partition() + " of Kafka topic '" + record.topic()
+                                + "' has no record at offset " + expectedOffset
+                                + ", so compaction may have deleted unread rows."
+                                + " Grant the operation DescribeConfigs on the topic, which shows whether it is compacted");
+            }
+            expectedOffset = record.offset() + 1;
+        }
     }
 
     void submitRecords(List<ConsumerRecord<byte[], byte[]>> records) {
@@ -133,6 +155,7 @@ final class PartitionReader {
     private void submitValues(List<byte[]> values, LongArrayList offsets, LongUnaryOperator recordTimes) {
         if (!values.isEmpty()) {
             submittedOffset = offsets.topLong() + 1;
+            recordsEndOffset = submittedOffset;
             Supplier<RowChunk> task = converter.prepareConversion(List.copyOf(values), offsets.toLongArray());
             chunks.add(
                     new PendingChunk(cursor, CompletableFuture.supplyAsync(task), recordTimes, submittedOffset, false));

@@ -39,6 +39,7 @@ final class TopicProbe implements AutoCloseable {
     private final KafkaInput input;
     private final Admin admin;
     private final AtomicBoolean isReachable;
+    private boolean isCleanupPolicyKnown;
 
     TopicProbe(KafkaInput input) {
         this(input, new AtomicBoolean(true));
@@ -118,12 +119,17 @@ final class TopicProbe implements AutoCloseable {
         if (!isAnswered(request)) {
             return false;
         }
-        if (!request.isCompletedExceptionally()
-                && waitForResult(request).orElseThrow().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+        isCleanupPolicyKnown = !request.isCompletedExceptionally();
+        if (isCleanupPolicyKnown && waitForResult(request).orElseThrow().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
             throw AustralisException.invalid("Kafka topic '" + input.topic()
                     + "' is compacted, which deletes unread rows without a trace; set its cleanup.policy to delete");
         }
         return true;
+    }
+
+    /** Returns whether the brokers have disclosed the policy in their last answer to {@link #tryVerifyCleanupPolicy}. */
+    boolean isCleanupPolicyKnown() {
+        return isCleanupPolicyKnown;
     }
 
     /** Returns the partitions' current leader epochs, as far as the brokers report them soon. */

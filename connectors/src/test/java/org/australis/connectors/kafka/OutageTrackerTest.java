@@ -36,6 +36,14 @@ class OutageTrackerTest {
         assertThat(findFirstClockSecond(1000)).isEqualTo(1000 + 120 + 5);
     }
 
+    @Test
+    void theRemainingOutageCoversAnInterruptionAndThenItsSuspension() {
+        assertThat(tracker.findRemainingOutage(0)).isZero();
+        assertThat(tracker.findRemainingOutage(30 * Timestamps.SECOND)).isEqualTo(30 * Timestamps.SECOND);
+        assertThat(tracker.recordAnswer(30 * Timestamps.SECOND)).isFalse();
+        assertThat(tracker.findRemainingOutage(31 * Timestamps.SECOND)).isEqualTo(29 * Timestamps.SECOND);
+    }
+
     /** Until it reconnects, such a producer looks like one without rows. */
     @Test
     @ExpectedToFail(value = "U2", withExceptions = AssertionError.class)

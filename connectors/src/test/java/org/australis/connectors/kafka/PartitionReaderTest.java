@@ -1,6 +1,7 @@
 package org.australis.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -53,7 +54,25 @@ class PartitionReaderTest {
     private record Run(Map<Integer, Long> timesByRow, PartitionCheckpoint checkpoint) {}
 
     @Test
-    void aRowThatWasBeyondTheClockSkewAtItsRecordTimeAdvancesNoBoundary() {
+    void aSkippedOffsetBeforeAKeyMayBeACompactedRow() {
+        PartitionReader reader = createReader(
+                new PartitionCursor(
+                        new BoundaryOptions(null, null, 1).createFilter(TABLE, LAYOUT, chunk -> chunk),
+                        PartitionCheckpoint.createAt(5)),
+                new ArrayDeque<>());
+        byte[] key = {1};
+        List<ConsumerRecord<byte[], byte[]>> records =
+                List.of(new ConsumerRecord<>("t", 0, 5, key, null), new ConsumerRecord<>("t", 0, 7, null, null));
+        reader.requireNoCompactedOffset(records);
+        reader.submitRecords(records);
+        reader.submitPosition(9);
+        assertThatThrownBy(() -> reader.requireNoCompactedOffset(List.of(new ConsumerRecord<>("t", 0, 9, key, null))))
+                .hasMessageContaining("no record at offset 8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRowOrMarkerThatWasBeyondTheClockSkewAtItsRecordTimeAdvancesNoBoundary(boolean isMarker) {
         ChunkFilter skewFilter = new ChunkFilter() {
             @Override
             public RowChunk filterChunk(RowChunk chunk) {
@@ -69,17 +88,15 @@ class PartitionReaderTest {
                 new BoundaryOptions(Timestamps.SECOND, null, 1).createFilter(TABLE, LAYOUT, skewFilter),
                 PartitionCheckpoint.createAt(0));
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
-        PartitionReader reader = new PartitionReader(
-                cursor,
-                MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
-                        .apply(0),
-                Long.MAX_VALUE,
-                chunks);
+        PartitionReader reader = createReader(cursor, chunks);
         // Each pair has the seconds of the record and of its row.
         long[][] seconds = {{10, 10}, {11, 81}, {12, 12}, {200, 200}};
         List<Long> boundaries = new ArrayList<>();
         for (long[] pair : seconds) {
-            byte[] value = ("{\"ts\":\"" + Instant.ofEpochSecond(pair[1]) + "\"}").getBytes(StandardCharsets.UTF_8);
+            boolean isRow = !isMarker || pair[0] == pair[1];
+            byte[] value = (isRow ? "{\"ts\":\"%s\"}" : "#end %s")
+                    .formatted(Instant.ofEpochSecond(pair[1]))
+                    .getBytes(StandardCharsets.UTF_8);
             reader.submitRecords(List.of(new ConsumerRecord<>(
                     "t",
                     0,
@@ -92,7 +109,7 @@ class PartitionReaderTest {
                     value,
                     new RecordHeaders(),
                     Optional.empty())));
-            assertThat(chunks.remove().takeRows(_ -> {}).rowCount()).isOne();
+            assertThat(chunks.remove().takeRows(_ -> {}).rowCount()).isEqualTo(isRow ? 1 : 0);
             boundaries.add(cursor.getBoundary() / Timestamps.SECOND);
         }
         assertThat(boundaries).containsExactly(9L, 9L, 11L, 199L);
@@ -132,6 +149,15 @@ class PartitionReaderTest {
         }
     }
 
+    private static PartitionReader createReader(PartitionCursor cursor, Queue<PartitionReader.PendingChunk> chunks) {
+        return new PartitionReader(
+                cursor,
+                MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
+                        .apply(0),
+                Long.MAX_VALUE,
+                chunks);
+    }
+
     private Run readRecords(
             List<ConsumerRecord<byte[], byte[]>> records,
             PartitionCheckpoint start,
@@ -144,12 +170,7 @@ class PartitionReaderTest {
             filter.deferRows();
         }
         PartitionCursor cursor = new PartitionCursor(filter, start);
-        PartitionReader reader = new PartitionReader(
-                cursor,
-                MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
-                        .apply(0),
-                Long.MAX_VALUE,
-                chunks);
+        PartitionReader reader = createReader(cursor, chunks);
         records.stream()
                 .filter(record -> record.offset() >= start.position().offset())
                 .gather(Gatherers.windowFixed(random.nextInt(1, 12)))
@@ -162,7 +183,8 @@ class PartitionReaderTest {
         return new Run(
                 timesByRow,
                 cursor.createCheckpoint(
-                        Timestamps.subtract(cursor.getBoundary(), random.nextInt(5) * Timestamps.SECOND)));
+                        Timestamps.subtract(cursor.getBoundary(), random.nextInt(5) * Timestamps.SECOND),
+                        Timestamps.BEGINNING));
     }
 
     /** Offsets have gaps, and some rows are behind a marker or beyond the disorder limit. */
