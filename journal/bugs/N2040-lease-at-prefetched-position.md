@@ -8,3 +8,5 @@ Status: fixed
 - **Rejected.** Never releasing a lease: a program that polls the start of the record would keep it from being trimmed. Estimating the bytes in transit: a proxy has no bound.
 - **Cost.** One request per Python subscription every 3 s, and a new HTTP path. An HTTP client that posts no lease is covered only up to what its node has sent.
 - **Test.** `SlowReaderRetentionTest.successorResumesAtTheProcessedPosition`, `python/tests/test_retention.py`, `HttpApiTest.renewsAndReleasesALease`.
+
+**Why the node cannot cover the others.** A client that has processed every event and one whose socket or proxy has only stored them send the node the same bytes. A lease that is safe for the second never advances, so `retention` would not apply to any open stream. A client that resumes before the trimmed time gets an error, and no silent gap. That holds for `COPY (SUBSCRIBE)` too.

@@ -8,4 +8,4 @@ Found by a model that read the code. The SELECT tester, a model, saw no keepaliv
 
 **Fix.** The socket has `SO_KEEPALIVE`.
 
-**Tests.** None, since it needs dropped packets and the kernel's period of two hours. `ss -o` shows the timer.
+**Tests.** `PostgresKeepaliveTest` finds the timer in `/proc/net/tcp`. Its expiry needs dropped packets and the kernel's period of two hours.
