@@ -5,20 +5,18 @@ import static org.australis.cli.SingleNodeFixture.runCommand;
 import static org.australis.cli.SingleNodeFixture.runWithInput;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
-import org.australis.runtime.ClusterDirectory;
-import org.australis.server.NodeServer;
 
 /**
  * Writes rows of two streams to one input, between faults. The seed selects the options, the rows and the faults, while
@@ -28,11 +26,15 @@ final class AgentFaultScenario implements AutoCloseable {
     private static final int STEP_COUNT = 20;
     private static final int MAX_DELAY_MILLIS = 2400;
     private static final int MAX_LAG_MILLIS = 700;
+    private static final int INCIDENT_STEP_INDEX = STEP_COUNT / 2;
     private static final String EXPECTED_ERRORS =
-            "was truncated or rewritten|cannot listen|created again|no longer has the records|topic '\\w+' does not exist";
+            "was truncated or rewritten|cannot listen|created again|no longer has the records|topic '\\w+' does not exist|is compacted";
+    /** A topic that begins with a late row counts as repeated input. */
+    private static final String OVERLAP_ERRORS = "--on-overlap";
+
     private static final String BAD_ROW_ERRORS = "column 'n'|the row is late|is sending to stream";
 
-    private enum Boundary {
+    enum Boundary {
         DISORDER,
         MARKER,
         CLOCK
@@ -50,33 +52,36 @@ final class AgentFaultScenario implements AutoCloseable {
         HEAL
     }
 
-    private final String table;
+    final String table;
     private final AgentInput input;
+    private final AgentIncident incident;
     private final SplittableRandom faultRandom;
     private final SplittableRandom rowRandom;
     private final Boundary boundary;
     private final boolean namesStreams;
     private final Path spoolRoot = SingleNodeFixture.directory.resolve("spool");
     private final Path rejectsFile;
-    private final RowAudit audit = new RowAudit();
+    final RowAudit audit = new RowAudit();
     private final List<CommandProcess> agents = new ArrayList<>();
     private final List<String> readableTags = new ArrayList<>();
-    private final List<ServerSocket> portReservations = new ArrayList<>();
+    private final Set<String> uncomparableTags = new HashSet<>();
+    private final NodeOutage outage = new NodeOutage();
     private final StringBuilder trace = new StringBuilder();
     private boolean skipsBadRows;
+    private boolean continuesOverlaps;
     private final boolean abandonsGaps;
     private boolean mayHaveGap;
-    private boolean isNodeStopped;
     private boolean isStreamPaused;
     private long latestMillis = Instant.parse(SingleNodeFixture.formatTime(0)).toEpochMilli();
     private long markerMillis;
 
-    AgentFaultScenario(String table, AgentInput input, long seed) {
+    AgentFaultScenario(String table, AgentInput input, AgentIncident incident, long seed) {
+        this.incident = incident;
         this.table = table;
         this.input = input;
         faultRandom = new SplittableRandom(seed);
         rowRandom = faultRandom.split();
-        boundary = Boundary.values()[faultRandom.nextInt(Boundary.values().length)];
+        boundary = incident.selectBoundary(Boundary.values()[faultRandom.nextInt(Boundary.values().length)]);
         namesStreams = faultRandom.nextBoolean();
         skipsBadRows = faultRandom.nextBoolean() || boundary == Boundary.CLOCK;
         abandonsGaps = faultRandom.nextBoolean();
@@ -87,9 +92,9 @@ final class AgentFaultScenario implements AutoCloseable {
     /** With {@code startsInOutage}, the first agent gets a backlog before it reaches the cluster. */
     void runAndCheck(boolean startsInOutage) throws Exception {
         executeSql("""
-                CREATE TABLE %1$s (ts TIMESTAMP(6), id INT NOT NULL, n INT, tag VARCHAR) WITH (stream_column = 'id');
+                CREATE TABLE %1$s (ts TIMESTAMP(6), id INT NOT NULL, n INT, tag VARCHAR) WITH (stream_column = 'id'%2$s);
                 CREATE STREAM '1' INTO %1$s; CREATE STREAM '2' INTO %1$s;
-                CREATE QUERY %1$s_rows WITH (replicas = 1) AS SELECT tag FROM %1$s""".formatted(table));
+                CREATE QUERY %1$s_rows WITH (replicas = 1) AS SELECT tag FROM %1$s""".formatted(table, incident.formatTableOptions()));
         if (startsInOutage) {
             runStep(Step.STOP_NODE);
         }
@@ -105,6 +110,9 @@ final class AgentFaultScenario implements AutoCloseable {
             Thread.sleep(faultRandom.nextInt(MAX_DELAY_MILLIS >> (2 * faultRandom.nextInt(4))));
             runStep(Step.values()[faultRandom.nextInt(Step.values().length)]);
             superviseAgents();
+            if (index == INCIDENT_STEP_INDEX) {
+                incident.injectFaults(this);
+            }
         }
         runStep(Step.HEAL);
         // Every gap has ended, so each of these rows is in the record, unless the clock makes it late.
@@ -141,6 +149,11 @@ final class AgentFaultScenario implements AutoCloseable {
         if (boundary != Boundary.CLOCK) {
             assertThat(RowAudit.readText(rejectsFile)).doesNotContain("the row is late");
         }
+        readTags(table + ".rejected.jsonl").stream()
+                .filter(tag -> uncomparableTags.remove(tag) && recordTags.contains(tag))
+                .forEach(storedTags::remove);
+        audit.assertNoneIsLate(RowAudit.readText(rejectsFile));
+        audit.assertInNamedSpans(readTags(table + ".gap.*.jsonl"), statuses);
         audit.assertExactlyOnce(recordTags, storedTags, RowAudit.readTags(rejectsFile), statuses);
     }
 
@@ -152,8 +165,52 @@ final class AgentFaultScenario implements AutoCloseable {
     @Override
     public void close() throws IOException {
         killAllAgents();
-        startNode();
+        outage.startNode();
         input.close();
+    }
+
+    /** Writes a few rows, ends all faults, and waits until those rows are committed. */
+    void healFaults() throws Exception {
+        writeRows(4, true);
+        runStep(Step.HEAL);
+    }
+
+    /** Declares that no agent can read the earlier lines any more. */
+    void recordLostLines() {
+        readableTags.clear();
+        mayHaveGap = true;
+    }
+
+    /** Declares that an agent may read the earlier rows again without the others of their span, and so cannot tell that the record has them. */
+    void permitUncomparedRows() {
+        uncomparableTags.addAll(readableTags);
+    }
+
+    /** Makes all later rows follow all earlier ones. */
+    void endDisorder() {
+        latestMillis += 100;
+        markerMillis = latestMillis;
+    }
+
+    /** Returns the only agent after {@link #healFaults}. */
+    CommandProcess getAgent() {
+        return agents.getFirst();
+    }
+
+    /** Writes rows until {@code agent} has ended, or has passed the earlier ones. */
+    void waitForExitOrProgress(CommandProcess agent) throws Exception {
+        long until = Timestamps.fromInstant(Instant.ofEpochMilli(latestMillis));
+        while (agent.isAlive()
+                && SingleNodeFixture.listStatuses(table).stream()
+                        .anyMatch(status -> status.findLastBoundary() <= until)) {
+            writeRows(2, true);
+            Thread.sleep(100);
+        }
+    }
+
+    /** Writes a valid row, whatever the disorder. */
+    void writeRowAt(Instant time) throws Exception {
+        writeLines(List.of(createLine(time, 1, true)));
     }
 
     private void runStep(Step step) throws Exception {
@@ -168,9 +225,9 @@ final class AgentFaultScenario implements AutoCloseable {
                 startAgent();
             }
             case PAUSE_AGENT -> agents.get(agentIndex).sendSignal("STOP");
-            case STOP_NODE -> stopNode();
+            case STOP_NODE -> outage.stopNode();
             case PAUSE_STREAM -> {
-                if (!isNodeStopped && !isStreamPaused) {
+                if (!outage.isNodeStopped() && !isStreamPaused) {
                     executeSql("ALTER STREAM '2' INTO " + table + " PAUSE");
                     isStreamPaused = true;
                 }
@@ -178,14 +235,12 @@ final class AgentFaultScenario implements AutoCloseable {
             case WRITE_BAD_ROW -> writeRows(1, false);
             case INTERRUPT_PRODUCER -> {
                 if (input.interruptProducer()) {
-                    mayHaveGap = true;
-                    readableTags.clear();
+                    recordLostLines();
                 }
             }
             case REMOVE_LINES -> {
                 if (input.removeLines()) {
-                    readableTags.clear();
-                    mayHaveGap = true;
+                    recordLostLines();
                 }
             }
             case HEAL -> healAndWaitForRecord();
@@ -197,7 +252,7 @@ final class AgentFaultScenario implements AutoCloseable {
         if (input.isReplayable()) {
             audit.requireTags(readableTags);
         }
-        startNode();
+        outage.startNode();
         if (agents.size() > 1) {
             killAgent(agents.getFirst());
         }
@@ -235,9 +290,12 @@ final class AgentFaultScenario implements AutoCloseable {
     }
 
     private List<String> readStoredTags() throws IOException {
+        return readTags(table + ".*.jsonl");
+    }
+
+    private List<String> readTags(String glob) throws IOException {
         List<String> tags = new ArrayList<>();
-        try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(Files.createDirectories(spoolRoot), table + ".*.jsonl")) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(spoolRoot), glob)) {
             for (Path file : files) {
                 tags.addAll(RowAudit.readTags(file));
             }
@@ -245,24 +303,32 @@ final class AgentFaultScenario implements AutoCloseable {
         return tags;
     }
 
-    /** Rows are up to 900 ms out of order, which only {@code --max-lag} can make late. */
-    private void writeRows(int rowCount, boolean isValid) throws Exception {
+    /** Rows are up to 900 ms out of order, which only {@code --max-lag} can make late. Returns their tags. */
+    List<String> writeRows(int rowCount, boolean isValid) throws Exception {
         List<String> lines = new ArrayList<>();
         for (int row = 0; row < rowCount; row++) {
             latestMillis = boundary == Boundary.CLOCK
                     ? System.currentTimeMillis()
                     : latestMillis + 100L * rowRandom.nextInt(4);
             long timeMillis = Math.max(markerMillis, latestMillis - 100L * rowRandom.nextInt(10));
-            int stream = 1 + rowRandom.nextInt(2);
-            String tag = audit.createTag(isValid, String.valueOf(stream), Instant.ofEpochMilli(timeMillis));
-            readableTags.add(tag);
-            lines.add("{\"ts\":\"%s\",\"id\":%d,\"n\":%s,\"tag\":\"%s\"}"
-                    .formatted(Instant.ofEpochMilli(timeMillis), stream, isValid ? "1" : "\"x\"", tag));
+            lines.add(createLine(Instant.ofEpochMilli(timeMillis), 1 + rowRandom.nextInt(2), isValid));
             if (boundary == Boundary.MARKER && rowRandom.nextInt(6) == 0) {
                 markerMillis = latestMillis;
                 lines.add(AgentInput.MARKER + " " + Instant.ofEpochMilli(markerMillis));
             }
         }
+        writeLines(lines);
+        return RowAudit.findTags(lines.toString());
+    }
+
+    private String createLine(Instant time, int stream, boolean isValid) {
+        String tag = audit.createTag(isValid, String.valueOf(stream), time);
+        readableTags.add(tag);
+        return "{\"ts\":\"%s\",\"id\":%d,\"n\":%s,\"tag\":\"%s\"}"
+                .formatted(time, stream, isValid ? "1" : "\"x\"", tag);
+    }
+
+    private void writeLines(List<String> lines) throws Exception {
         lines.forEach(line -> trace.append(line).append('\n'));
         input.writeLines(lines);
         if (boundary == Boundary.CLOCK) {
@@ -271,7 +337,7 @@ final class AgentFaultScenario implements AutoCloseable {
         }
     }
 
-    /** Replayable input repeats its bad row, so the restart skips bad rows, as an operator's would. */
+    /** Replayable input repeats its bad row, so the restart skips bad rows, as an operator's would. It answers an overlap likewise. */
     private void superviseAgents() throws Exception {
         for (CommandProcess agent : List.copyOf(agents)) {
             if (!agent.isAlive()) {
@@ -284,7 +350,9 @@ final class AgentFaultScenario implements AutoCloseable {
                 assertThat(error)
                         .as("the error of an agent with exit code %s", agent.waitForExit())
                         .containsPattern(EXPECTED_ERRORS + "|" + BAD_ROW_ERRORS
+                                + (boundary == Boundary.CLOCK && input.comparesEarlyRows() ? "|" + OVERLAP_ERRORS : "")
                                 + (input.resetsConnections() ? "|Connection reset" : ""));
+                continuesOverlaps |= error.contains(OVERLAP_ERRORS);
                 skipsBadRows |= input.isReplayable()
                         && Pattern.compile(BAD_ROW_ERRORS).matcher(error).find();
             }
@@ -294,7 +362,7 @@ final class AgentFaultScenario implements AutoCloseable {
         }
     }
 
-    private void startAgent() throws IOException {
+    CommandProcess startAgent() throws IOException {
         List<String> arguments = new ArrayList<>(List.of("ingest", table));
         arguments.addAll(input.listArguments());
         arguments.addAll(List.of("--rejects=" + rejectsFile, "--on-error=" + (skipsBadRows ? "skip" : "fail")));
@@ -305,7 +373,7 @@ final class AgentFaultScenario implements AutoCloseable {
                     case CLOCK -> List.of("--max-lag=" + MAX_LAG_MILLIS + "ms", "--max-disorder=1s");
                 });
         arguments.add("--on-gap=" + (abandonsGaps ? "abandon" : "hold"));
-        if (boundary == Boundary.CLOCK && input.comparesEarlyRows()) {
+        if (continuesOverlaps) {
             arguments.add("--on-overlap=continue");
         }
         if (namesStreams) {
@@ -313,9 +381,10 @@ final class AgentFaultScenario implements AutoCloseable {
         }
         trace.append(Instant.now() + " start " + arguments + "\n");
         agents.add(SingleNodeFixture.startCommand(arguments.toArray()));
+        return agents.getLast();
     }
 
-    private void killAllAgents() throws IOException {
+    void killAllAgents() throws IOException {
         while (!agents.isEmpty()) {
             killAgent(agents.getLast());
         }
@@ -328,30 +397,6 @@ final class AgentFaultScenario implements AutoCloseable {
         audit.requireTags(RowAudit.readTags(spoolRoot.resolve(table + ".captures")));
         trace.append(
                 Instant.now() + " an agent has ended:\n" + agent.readOutput().indent(4));
-    }
-
-    /** Sockets that accept nothing keep the node's ports from the tests of other processes. */
-    private void stopNode() throws IOException {
-        if (!isNodeStopped) {
-            SingleNodeFixture.node.close();
-            isNodeStopped = true;
-            int port = new ClusterDirectory(SingleNodeFixture.directory)
-                    .readConfig()
-                    .getNode("r01-n01")
-                    .port();
-            portReservations.add(new ServerSocket(port, 0, InetAddress.getLoopbackAddress()));
-            portReservations.add(new ServerSocket(port + 1, 0, InetAddress.getLoopbackAddress()));
-        }
-    }
-
-    private void startNode() throws IOException {
-        if (isNodeStopped) {
-            while (!portReservations.isEmpty()) {
-                portReservations.removeLast().close();
-            }
-            SingleNodeFixture.node = NodeServer.start(new ClusterDirectory(SingleNodeFixture.directory), "r01-n01");
-            isNodeStopped = false;
-        }
     }
 
     private static void executeSql(String sql) {

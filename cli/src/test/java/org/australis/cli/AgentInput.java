@@ -10,12 +10,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 
 /** The producer's side of one kind of live input. */
 interface AgentInput extends Closeable {
@@ -97,6 +104,10 @@ interface AgentInput extends Closeable {
             return true;
         }
 
+        void replaceWithCopy() throws IOException {
+            Files.move(Files.copy(path, Path.of(path + ".new")), path, StandardCopyOption.ATOMIC_MOVE);
+        }
+
         private void replaceFile() throws IOException {
             Files.move(Files.createFile(Path.of(path + ".new")), path, StandardCopyOption.ATOMIC_MOVE);
         }
@@ -110,14 +121,27 @@ interface AgentInput extends Closeable {
         private static final int WITHHELD_CHARACTER_COUNT = 9;
 
         private final Path path;
-        private final FileChannel channel;
+        private FileChannel channel;
         private boolean splitsLines;
         private String withheldText = "";
 
         NamedPipe(Path path) throws IOException, InterruptedException {
             this.path = path;
+            channel = createPipe(path);
+        }
+
+        /** The old pipe keeps its unread lines only while an agent has it open. */
+        void recreatePipe() throws IOException, InterruptedException {
+            channel.write(StandardCharsets.UTF_8.encode(withheldText));
+            withheldText = "";
+            channel.close();
+            Files.delete(path);
+            channel = createPipe(path);
+        }
+
+        private static FileChannel createPipe(Path path) throws IOException, InterruptedException {
             new ProcessBuilder("mkfifo", path.toString()).start().waitFor();
-            channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            return FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
         }
 
         @Override
@@ -211,6 +235,7 @@ interface AgentInput extends Closeable {
         private final KafkaBroker broker;
         private final String name;
         private KafkaProducer<String, String> producer;
+        private boolean hasKeys;
 
         Topic(KafkaBroker broker, String name) throws Exception {
             this.broker = broker;
@@ -234,7 +259,7 @@ interface AgentInput extends Closeable {
             for (String line : lines) {
                 for (int partition = 0; partition < PARTITION_COUNT; partition++) {
                     if (isSentTo(line, partition, PARTITION_COUNT)) {
-                        producer.send(new ProducerRecord<>(name, partition, null, line))
+                        producer.send(new ProducerRecord<>(name, partition, hasKeys ? "key" : null, line))
                                 .get();
                     }
                 }
@@ -264,6 +289,60 @@ interface AgentInput extends Closeable {
             broker.createTopic(name, PARTITION_COUNT);
             producer = broker.createProducer(Map.of("linger.ms", "0"));
             return true;
+        }
+
+        /** Restarts the broker without the records of partition 0, and returns their number. */
+        long loseRecords() throws Exception {
+            long endOffset = fetchEndOffset();
+            producer.close();
+            broker.crashAndLoseRecords(name);
+            producer = broker.createProducer(Map.of("linger.ms", "0"));
+            return endOffset;
+        }
+
+        /** Returns whether the group's offset is after a record of partition 0. */
+        boolean hasCommittedRecord() throws Exception {
+            try (Admin admin = broker.createAdmin()) {
+                OffsetAndMetadata committed = admin.listConsumerGroupOffsets(name)
+                        .partitionsToOffsetAndMetadata()
+                        .get()
+                        .get(new TopicPartition(name, 0));
+                return committed != null && committed.offset() > 0;
+            }
+        }
+
+        /** Returns that of partition 0. */
+        long fetchEndOffset() throws Exception {
+            TopicPartition partition = new TopicPartition(name, 0);
+            try (KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
+                return consumer.endOffsets(List.of(partition)).get(partition);
+            }
+        }
+
+        /** All later records have one key, so compaction keeps only the last. */
+        void setCleanupPolicy(String policy) throws Exception {
+            hasKeys = true;
+            List<AlterConfigOp> operations = Map.of(
+                            "cleanup.policy", policy, "segment.ms", "100", "min.cleanable.dirty.ratio", "0")
+                    .entrySet()
+                    .stream()
+                    .map(entry -> new AlterConfigOp(
+                            new ConfigEntry(entry.getKey(), entry.getValue()), AlterConfigOp.OpType.SET))
+                    .toList();
+            try (Admin admin = broker.createAdmin()) {
+                admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), operations))
+                        .all()
+                        .get();
+            }
+        }
+
+        /** Returns whether partition 0 has no record before {@code offset}. */
+        boolean isCompactedUpTo(long offset) {
+            try (KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
+                return consumer.poll(Duration.ofSeconds(5)).records(new TopicPartition(name, 0)).stream()
+                        .limit(1)
+                        .anyMatch(record -> record.offset() >= offset);
+            }
         }
 
         @Override

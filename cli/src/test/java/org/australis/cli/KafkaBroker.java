@@ -57,6 +57,7 @@ log.dirs=%3$s
 auto.create.topics.enable=false
 broker.heartbeat.interval.ms=200
 broker.session.timeout.ms=3000
+log.cleaner.backoff.ms=500
 log.cleaner.dedupe.buffer.size=2097152
 offsets.topic.num.partitions=1
 offsets.topic.replication.factor=1

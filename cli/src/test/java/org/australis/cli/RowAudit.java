@@ -36,6 +36,7 @@ final class RowAudit {
     private final Map<String, Row> rowsByTag = new TreeMap<>();
     private final Set<String> validTags = new HashSet<>();
     private final Set<String> requiredTags = new TreeSet<>();
+    private final Set<String> timelyTags = new TreeSet<>();
     private int tagCount;
     private boolean hasEnded;
 
@@ -96,6 +97,24 @@ final class RowAudit {
                 .filteredOn(tag -> !seenTags.contains(tag) && !isInNamedSpan(rowsByTag.get(tag), statuses))
                 .as("rows of spans that were declared complete")
                 .isEmpty();
+    }
+
+    /** Requires that no agent rejects these rows as late, unless they were when they were written. */
+    void requireTimelyTags(List<String> tags) {
+        tags.stream().filter(tag -> !wasWrittenLate(tag)).forEach(timelyTags::add);
+    }
+
+    void assertNoneIsLate(String rejections) {
+        assertThat(rejections.lines().filter(line -> line.contains("the row is late")))
+                .as("rows that were written in time")
+                .noneMatch(line -> findTags(line).stream().anyMatch(timelyTags::contains));
+    }
+
+    /** A row of a gap file can enter the record only while its span is not declared complete. */
+    void assertInNamedSpans(List<String> gapTags, List<StreamStatus> statuses) {
+        assertThat(gapTags)
+                .as("rows of gap files")
+                .allMatch(tag -> !rowsByTag.containsKey(tag) || isInNamedSpan(rowsByTag.get(tag), statuses));
     }
 
     boolean hasRequiredRowInHole(StreamStatus status, List<String> fileTags) {
