@@ -36,9 +36,10 @@ class PostgresKeepaliveTest {
                 assertThat(socket.getInputStream().read()).isEqualTo('R');
 
                 // Until the client has acknowledged the response, the table shows only that timer.
-                String timer;
-                while ((timer = readPeerTimer(socket)).isEmpty() || timer.equals(RETRANSMISSION_TIMER)) {
+                String timer = readPeerTimer(socket);
+                while (timer.isEmpty() || timer.equals(RETRANSMISSION_TIMER)) {
                     Thread.sleep(20);
+                    timer = readPeerTimer(socket);
                 }
                 assertThat(timer).isEqualTo(KEEPALIVE_TIMER);
             }
