@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.australis.catalog.CatalogSnapshot;
@@ -17,8 +19,8 @@ import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the nodes that run this node's jobs. Only the half of the cluster with the fewest scans does, since a job's memory and
- * garbage collections would delay live lanes. The order is fixed, so that a worker reuses its connections and its compiled code.
+ * Selects the nodes that run this node's jobs. Only the half of the cluster with the fewest scans does, and idle nodes first, since a
+ * job's memory and garbage collections would delay live rows. The order is fixed, so that a worker reuses its connections and its compiled code.
  */
 final class WorkerDirectory {
     private final Endpoint endpoint;
@@ -83,11 +85,27 @@ final class WorkerDirectory {
         int medianCount = scanCountsByNode.values().stream().sorted().toList().get(scanCountsByNode.size() / 2);
         List<String> nodes = new ArrayList<>(scanCountsByNode.keySet());
         Collections.shuffle(nodes, new SplittableRandom(endpoint.name().hashCode()));
+        Set<String> liveNodes = findLiveNodes();
         return nodes.stream()
                 .filter(node -> scanCountsByNode.getOrDefault(node, 0) <= medianCount)
-                .sorted(Comparator.<String, Boolean>comparing(node -> !node.equals(endpoint.name()))
+                .sorted(Comparator.<String, Boolean>comparing(liveNodes::contains)
+                        .thenComparing(node -> !node.equals(endpoint.name()))
                         .thenComparing(node ->
                                 !endpoint.config().getNode(node).region().equals(endpoint.region())))
                 .toList();
+    }
+
+    /** Returns the nodes that live rows pass: the ingest members, and the replicas of all stages. */
+    private Set<String> findLiveNodes() {
+        Set<String> nodes = new HashSet<>();
+        if (snapshot != null) {
+            snapshot.list(PartitionEntry.KIND).forEach(partition -> nodes.addAll(partition.members()));
+        }
+        queries.values().stream()
+                .filter(DeployedQuery::isRunning)
+                .flatMap(query -> query.getEntry().stages().stream())
+                .flatMap(stage -> stage.replicasByPartition().stream())
+                .forEach(nodes::addAll);
+        return nodes;
     }
 }
