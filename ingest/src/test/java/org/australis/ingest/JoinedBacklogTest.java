@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quiet source in another region is cut off from all members (N817). */
 class JoinedBacklogTest {
@@ -57,7 +56,6 @@ class JoinedBacklogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N817", withExceptions = AssertionError.class)
     void historyBesideLiveRowsTravelsAsBacklog() {
         long historyEnd = 1000 * TICK;
         cluster.network.heal();
@@ -80,6 +78,17 @@ class JoinedBacklogTest {
                 .as("history segments that started a deadline")
                 .isZero();
         assertThat(recorder.startTimes()).contains(historyEnd + TICK);
+    }
+
+    @Test
+    void reorderedSegmentsStayLive() {
+        cluster.network.heal();
+        cluster.world.runFor(5 * SECOND);
+        cluster.await(sendTick(2 * SECOND));
+        ArrivalRecorder recorder = new ArrivalRecorder(new ArrayList<>());
+        cluster.findView(cluster.getMember(1).getName()).addObserver(recorder);
+        cluster.await(sendTick(0));
+        assertThat(recorder.startTimes()).contains(0L);
     }
 
     private record ArrivalRecorder(List<Long> startTimes) implements PartitionView.Observer {

@@ -42,13 +42,17 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final Set<String> streamSet = new HashSet<>();
     private final List<String> streams = new ArrayList<>();
     private final CommitTracker commitTracker = new CommitTracker(this::enqueue, this::finishSegment);
+    private final HistoryDetector historyDetector = new HistoryDetector();
     private final HoleMonitor holeMonitor;
     private final SegmentJoiner joiner;
     private final SequencedMap<Long, PendingSegment> unfinishedSegments = new LinkedHashMap<>();
     /** The unfinished segments that are still live, whether or not they have been sent. */
     private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
-    /** The segments that the primary has yet to get. */
-    private final NavigableMap<Long, PendingSegment> unsentSegments = new TreeMap<>();
+    /** Those of them that the primary has yet to get. */
+    private final NavigableMap<Long, PendingSegment> unsentLiveSegments = new TreeMap<>();
+
+    /** The other segments that the primary has yet to get. */
+    private final NavigableMap<Long, PendingSegment> unsentBacklog = new TreeMap<>();
     /** The segments that have been sent to the primary and have no receipt. */
     private final Map<Long, PendingSegment> sentSegments = new HashMap<>();
 
@@ -100,7 +104,9 @@ final class PartitionChannel implements MemberConnection.Listener {
     void addSegment(PendingSegment segment) {
         segment.streams.stream().filter(streamSet::add).forEach(streams::add);
         unfinishedSegments.put(segment.id, segment);
-        liveSegments.put(segment.id, segment);
+        if (!historyDetector.checkHistory(segment.getExtent())) {
+            liveSegments.put(segment.id, segment);
+        }
         enqueue(segment);
         sendSegments();
     }
@@ -108,7 +114,8 @@ final class PartitionChannel implements MemberConnection.Listener {
     /** Forgets a segment that is complete or cancelled. */
     void removeSegment(PendingSegment segment) {
         liveSegments.remove(segment.id);
-        unsentSegments.remove(segment.id);
+        unsentLiveSegments.remove(segment.id);
+        unsentBacklog.remove(segment.id);
         sentSegments.remove(segment.id);
         deferredSegments.remove(segment);
         pausedSegments.remove(segment);
@@ -129,13 +136,13 @@ final class PartitionChannel implements MemberConnection.Listener {
         }
         sendSegments();
         for (MemberConnection member : members.values()) {
-            if (!member.equals(primary) || unsentSegments.isEmpty()) {
+            if (!member.equals(primary) || !hasUnsentSegments()) {
                 member.closeIdleBacklogSession();
             }
         }
         // Demand lets a remote member replace the home region, so only the member that should commit hears of it.
         MemberConnection demandTarget = hasReachablePrimary() ? primary : findReachableBackup();
-        boolean isWaiting = !unsentSegments.isEmpty() || !sentSegments.isEmpty() || !commitTracker.isEmpty();
+        boolean isWaiting = hasUnsentSegments() || !sentSegments.isEmpty() || !commitTracker.isEmpty();
         for (MemberConnection member : members.values()) {
             if (member.equals(primary) || needsCopies(member)) {
                 member.sendHeartbeat(streams, isWaiting && member.equals(demandTarget));
@@ -158,7 +165,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             case MemberMessage.PendingRequest request ->
                 member.sendReport(new SourceMessage.PendingReport(request.id(), listPendingSpans()));
         }
-        if (!unsentSegments.isEmpty()) {
+        if (hasUnsentSegments()) {
             sendSegments();
         }
     }
@@ -244,6 +251,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             deferralCause = "";
             requeuePausedSegments(2);
             if (receipt.refusal() == null || receipt.refusal().code() == AustralisException.Code.TRIMMED) {
+                historyDetector.recordAdmission(segment.getExtent());
                 segment.admission.complete(null);
             }
             segment.latestReceiptPosition = receipt.position();
@@ -324,21 +332,27 @@ final class PartitionChannel implements MemberConnection.Listener {
 
     private void enqueue(PendingSegment segment) {
         if (!segment.future.isDone()) {
-            unsentSegments.put(segment.id, segment);
+            (liveSegments.containsKey(segment.id) ? unsentLiveSegments : unsentBacklog).put(segment.id, segment);
         }
+    }
+
+    private boolean hasUnsentSegments() {
+        return !unsentLiveSegments.isEmpty() || !unsentBacklog.isEmpty();
     }
 
     private void sendSegments() {
         long now = endpoint.monotonicNanos();
         while (!liveSegments.isEmpty() && !liveSegments.firstEntry().getValue().isLive(now)) {
-            liveSegments.pollFirstEntry();
+            PendingSegment segment = liveSegments.pollFirstEntry().getValue();
+            if (unsentLiveSegments.remove(segment.id) != null) {
+                unsentBacklog.put(segment.id, segment);
+            }
         }
         MemberConnection target = primary;
         if (target != null) {
 
-            long firstLiveId = liveSegments.isEmpty() ? Long.MAX_VALUE : liveSegments.firstKey();
-            sendLiveSegments(unsentSegments.tailMap(firstLiveId, true), target);
-            sendBacklog(unsentSegments.headMap(firstLiveId, false), target);
+            sendLiveSegments(target);
+            sendBacklog(target);
         }
         for (MemberConnection member : members.values()) {
             if (!member.equals(target) && needsCopies(member)) {
@@ -354,15 +368,16 @@ final class PartitionChannel implements MemberConnection.Listener {
         return backup.isInHomeRegion() || (!isFedByPrimary && backup.isReachable());
     }
 
-    private void sendLiveSegments(NavigableMap<Long, PendingSegment> segments, MemberConnection target) {
-        while (!segments.isEmpty() && target.trySendLive(segments.firstEntry().getValue())) {
-            recordTransmission(segments.firstEntry().getValue());
+    private void sendLiveSegments(MemberConnection target) {
+        while (!unsentLiveSegments.isEmpty()
+                && target.trySendLive(unsentLiveSegments.firstEntry().getValue())) {
+            recordTransmission(unsentLiveSegments.firstEntry().getValue());
         }
     }
 
-    private void sendBacklog(NavigableMap<Long, PendingSegment> segments, MemberConnection target) {
-        while (!segments.isEmpty() && target.requestBacklogCredit()) {
-            SegmentJoiner.Transmission transmission = joiner.createTransmission(segments);
+    private void sendBacklog(MemberConnection target) {
+        while (!unsentBacklog.isEmpty() && target.requestBacklogCredit()) {
+            SegmentJoiner.Transmission transmission = joiner.createTransmission(unsentBacklog);
             target.sendBacklog(transmission.message());
             transmission.parts().forEach(this::recordTransmission);
             if (transmission.parts().size() > 1) {
@@ -372,7 +387,8 @@ final class PartitionChannel implements MemberConnection.Listener {
     }
 
     private void recordTransmission(PendingSegment segment) {
-        unsentSegments.remove(segment.id);
+        unsentLiveSegments.remove(segment.id);
+        unsentBacklog.remove(segment.id);
         segment.latestReceiptPosition = null;
         segment.unansweredCount++;
         sentSegments.put(segment.id, segment);
