@@ -53,13 +53,17 @@ def build_copy(root):
     return os.pathsep.join(map(str, entries))
 
 
+def list_seeds(bug: dict) -> list[int]:
+    return list(bug.get("seeds", range(1, bug.get("seed_count", 0) + 1)))
+
+
 def run_test(root, class_path, bug):
     """Runs the test of `bug`, on its seeds if it has any, and returns the first failure, or None if it passes."""
     class_name, method = bug["test"].split("#")
     package = re.search(r"package (.*);", find_source(root, class_name).read_text())[1]
     selectors = [f"--select-method={package}.{class_name}#{method}"]
     command = [Path(os.environ["JAVA_HOME"], "bin/java"), "-ea", "-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
-    if seeds := bug.get("seeds", range(1, bug.get("seed_count", 0) + 1)):
+    if seeds := list_seeds(bug):
         command.append("-DsoakSeeds=" + ",".join(map(str, seeds)))
     if "faults" in bug:
         command.append("-DsoakFaults=" + ",".join(bug["faults"]))
@@ -83,6 +87,21 @@ def run_with_bug(root, class_path, bug):
         return run_test(root, directory + os.pathsep + class_path, bug)
 
 
+def classify_bug(root: Path, class_path: str, bug: dict) -> tuple[str, str | None]:
+    """Returns the verdict and its failure. A seed that also fails without the bug is no evidence, so the later seeds run next."""
+    seeds = list_seeds(bug)
+    while failure := run_with_bug(root, class_path, bug | {"seeds": seeds}):
+        failed_seeds = [int(re.search(r"seed (\d+)", failure)[1])] if seeds else []
+        control_failure = run_test(root, class_path, bug | {"seeds": failed_seeds})
+        if not control_failure:
+            return "caught", failure
+        seeds = seeds[seeds.index(failed_seeds[0]) + 1 :] if seeds else []
+        if not seeds:
+            return "FAILS WITHOUT THE BUG", control_failure
+        print(f"also fails without the bug: {control_failure}", flush=True)
+    return "ESCAPED", None
+
+
 def main():
     bugs = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
@@ -101,12 +120,7 @@ def main():
 
         def check_bug(name):
             bug = bugs[name]
-            failure = run_with_bug(root, class_path, bug)
-            verdict = "caught" if failure else "ESCAPED"
-            if failure and "seed_count" in bug:
-                bug = bug | {"seeds": [int(re.search(r"seed (\d+)", failure)[1])]}
-            if failure and (control_failure := run_test(root, class_path, bug)):
-                verdict, failure = "FAILS WITHOUT THE BUG", control_failure
+            verdict, failure = classify_bug(root, class_path, bug)
             print(f"{verdict}: {name}, {bug['test']}\n    {failure or ''}", flush=True)
             return verdict == "caught"
 

@@ -58,6 +58,20 @@ class RetentionTest {
     }
 
     @Test
+    void inputIsKeptWhileEveryReplicaOfItsQueryIsDown() {
+        QuerySpec query = QuerySpec.of(QueryTemplate.ALL_EVENTS, "regions = 'r4,r5'");
+        Simulation simulation =
+                new Simulation(new SimulatedWorld(8), new Topology(5, 3, 1), List.of(query), 5, RETENTION_NANOS);
+        simulation.runFor(20 * SECOND);
+        List<String> replicas = simulation.getCluster().listReplicas(query.name(), -1);
+        replicas.forEach(replica -> getNode(simulation, replica).crash());
+        simulation.runFor(4 * RETENTION_NANOS);
+        replicas.forEach(replica -> getNode(simulation, replica).restart());
+        simulation.runFor(20 * SECOND);
+        simulation.verify();
+    }
+
+    @Test
     void replicasOfEveryStageAreWipedOneAfterTheOther() {
         Simulation simulation = startSimulation(3, PIPELINE, QuerySpec.of(QueryTemplate.SESSION));
         simulation.runFor(60 * SECOND);
