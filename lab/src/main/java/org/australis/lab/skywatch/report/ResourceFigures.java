@@ -117,6 +117,7 @@ final class ResourceFigures {
         report.addFigure("healthy_max_heap_after_gc_mib", findMaxHeap(pauses, pause -> pause.time() < faultStart));
         report.addFigure(
                 "fault_max_heap_after_gc_mib", findMaxHeap(pauses, pause -> pause.time() >= faultStart), "flat");
+        report.addFigure("max_heap_after_full_gc_mib", findMaxHeap(pauses, GcPause::isFull));
         report.addFigure(
                 "max_node_gc_pause_ms",
                 pauses.stream().mapToDouble(GcPause::pauseMillis).max().orElse(Double.NaN));
@@ -132,6 +133,7 @@ final class ResourceFigures {
                 "heap_limit_mib", metrics.findMaximum("australis_heap_max_bytes", healthySpan) / MEBIBYTE, "256");
         report.addFigure("healthy_max_heap_after_gc_mib", metrics.findMaximum(heapAfterGc, healthySpan) / MEBIBYTE);
         report.addFigure("fault_max_heap_after_gc_mib", metrics.findMaximum(heapAfterGc, faultSpan) / MEBIBYTE, "flat");
+        report.addFigure("max_heap_after_full_gc_mib", null);
         report.addFigure("max_node_gc_pause_ms", null);
     }
 

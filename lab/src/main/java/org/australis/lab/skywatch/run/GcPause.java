@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import org.australis.core.time.Timestamps;
 
 /** One garbage collection of a node. {@code time} is in wall-clock nanoseconds. */
-public record GcPause(long time, int heapAfterMebibytes, double pauseMillis) {
+public record GcPause(long time, boolean isFull, int heapAfterMebibytes, double pauseMillis) {
     private static final Pattern LINE = Pattern.compile("\\[(\\d+)ms\\].* Pause .*->(\\d+)M\\(\\d+M\\) ([0-9.]+)ms");
 
     /** Reads the log of a node's latest process. */
@@ -21,6 +21,7 @@ public record GcPause(long time, int heapAfterMebibytes, double pauseMillis) {
             if (matcher.matches()) {
                 pauses.add(new GcPause(
                         Long.parseLong(matcher.group(1)) * Timestamps.MILLISECOND,
+                        line.contains("Pause Full"),
                         Integer.parseInt(matcher.group(2)),
                         Double.parseDouble(matcher.group(3))));
             }
