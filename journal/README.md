@@ -46,6 +46,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
 | [head-placement](head-placement.md) | Selections and the placement of heads |
 | [heads](heads.md) | One SUnion per query: heads |
+| [heap-budget](heap-budget.md) | One budget for the quotas of a node |
 | [highest-rate](highest-rate.md) | The highest rate of one machine |
 | [incomparable-versions](incomparable-versions.md) | Two versions of a span at a subscriber; the deletion of bridges |
 | [independent-check](independent-check.md) | Independent check of the promises |

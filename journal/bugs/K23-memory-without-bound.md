@@ -1,6 +1,6 @@
 # K23: memory has no overall bound
 
-Status: open
+Status: the quotas share one budget. Two kinds of query still fail at their quota.
 
 **Found** in the journal ([memory-quotas](../memory-quotas.md), [request-memory](../request-memory.md)), and reproduced by the SQL tester, a model.
 
@@ -20,12 +20,12 @@ Status: open
 | Input rows of one timestamp | Beyond an eighth of the heap, the query fails alone (`StepMemory`). Passing them to the operators in parts was rejected: a step reads its input before it runs on another thread, and holds it to repeat itself. | `DataLimitTest.inputOfOneTimestampHasAtMostAnEighthOfTheHeap`, `WideRowStepTest` |
 | 65,536 streams | None was needed any more. | `StreamLimitTest` |
 | Caches of idle tables | They expire. | `NodeMemoryTest.idleTablesReleaseTheirCaches` |
+| The sum of the quotas; the memory of each feed, table and checkpoint; steps that wait | They share two thirds of the heap; see [heap-budget](../heap-budget.md). | `HeapAccountingTest`, `SharedHeapTest`, `MemoryBudgetTest`, `WorkerSlotsTest` |
+| An exception or an endless loop in the timer that enforces the quotas ended the node, and many discards took quadratic time | The replica restarts from its checkpoint. Each fragment is measured once, and once more per discard. | `MemoryGuardTest` |
 | A redo exceeds a quota that the live run met | A step whose input could fill the quota is repeatable. `StateGrowth` is an estimate, not a proof. | `StepSizeTest.tablesOfTheTimestampsOfABacklogMayExceedTheQuota` |
 
-**Open parts.**
+**Open parts.** In both, the query fails alone with an error that names the quota. A fix needs operator state and step input on disk, with forks and checkpoints.
 
-- Segments in transit between nodes and the caches of active tables are not counted. The shares add up to more than the heap. In one run, 16 clients that sent 16 MiB each
-  to 16 tables at once did not stop any of three nodes with 256 MiB.
 - The rows of one timestamp are one step, whatever their size up to that quota. Dividing them was rejected, as above.
 - `LAG` and `ROWS` keep every key until the quota fails the query. The planner cannot know that keys are bounded, and a refusal would
   break documented queries.
@@ -46,4 +46,4 @@ The cause of these two failures is in [copies of large messages](../copies-of-la
 The stress tester, a model, stopped both nodes with one segment of 3 MB through 200 stateless queries. Each output was held by its feed, by the delivery gate and by the history of live segments.
 A segment above 128 KiB now leaves the [feed's memory](N2087-stopped-readers-exhaust-heap.md) at once, and the other two hold it by a soft reference. A subscriber that had no credit
 fetches it instead, which can make tentative rows late on a node that is nearly out of heap.
-`LiveBroadcasterTest.subscriberWithoutCreditFetchesALargeSegmentWhoseMemoryWasNeeded` shows it. The sum of the quotas is unchanged.
+`LiveBroadcasterTest.subscriberWithoutCreditFetchesALargeSegmentWhoseMemoryWasNeeded` shows it.

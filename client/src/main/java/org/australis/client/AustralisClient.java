@@ -52,9 +52,7 @@ public final class AustralisClient implements AutoCloseable {
         this.endpoint = endpoint;
         this.ownsProcess = ownsProcess;
         // An application may read its subscribers in any order, so none of them may wait for another.
-        memory = ownsProcess
-                ? SubscriberMemory.createUnlimited()
-                : new SubscriberMemory(endpoint.capacities().heapBytes() / 8);
+        memory = ownsProcess ? SubscriberMemory.createUnlimited() : new SubscriberMemory(endpoint.heap());
         admin = loop.await(loop.process().compute(() -> new AdminClient(endpoint)));
     }
 

@@ -5,12 +5,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.australis.core.io.Futures;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.stage.StableState;
+import org.australis.dataflow.step.WorkerSlots;
 import org.australis.engine.Pipeline;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.RetentionHorizon;
@@ -22,7 +25,12 @@ final class CheckpointWriter {
     static final long PERIOD_NANOS = 10 * Timestamps.SECOND;
     private static final long EXPIRY_CHECK_PERIOD_NANOS = PERIOD_NANOS / 5;
 
+    /** The fork of the state, and its encoding, which waits for the disk. */
+    private static final int COPY_COUNT = 2;
+
     private final Endpoint endpoint;
+    private final WorkerSlots largeStepSlots;
+    private final HeapBudget.Account account;
     private final ReplicaStore store;
     private final ConsumerCheckpoints consumerCheckpoints;
     private final ReaderLeases readerLeases;
@@ -39,17 +47,17 @@ final class CheckpointWriter {
     private @Nullable Checkpoint unsavedCopy;
 
     CheckpointWriter(
-            Endpoint endpoint,
+            ReplicaServices services,
             ReplicaStore store,
-            ConsumerCheckpoints consumerCheckpoints,
-            ReaderLeases readerLeases,
             DeployedQuery query,
             QueryPlan.StageInput step,
             long savedCursor) {
-        this.endpoint = endpoint;
+        endpoint = services.endpoint();
+        largeStepSlots = services.largeStepSlots();
+        account = endpoint.heap().openAccount(HeapBudget.Holder.CHECKPOINTS);
         this.store = store;
-        this.consumerCheckpoints = consumerCheckpoints;
-        this.readerLeases = readerLeases;
+        consumerCheckpoints = services.consumerCheckpoints();
+        readerLeases = services.readerLeases();
         this.query = query;
         this.step = step;
         retentionHorizon = new RetentionHorizon(
@@ -99,15 +107,23 @@ final class CheckpointWriter {
         dueNanos = 0;
     }
 
+    /** Returns whether the copies of {@code stateBytes} fit beside the node's other checkpoints. One large state always does. */
+    boolean hasMemoryFor(long stateBytes) {
+        return stateBytes <= endpoint.capacities().blockBytes()
+                || account.getHolderBytes() <= endpoint.capacities().heapBytes() / 32
+                || account.getHolderBytes() + COPY_COUNT * stateBytes <= account.computeQuotaBytes(4);
+    }
+
     /**
      * Returns whether a checkpoint is due. If so, the caller must follow with {@link #saveCheckpoint}
      * or {@link #cancelSave}.
      */
-    boolean tryBeginSave(long stableFrontier) {
+    boolean tryBeginSave(long stableFrontier, long stateBytes) {
         if (isSaving || !(stableFrontier > savedCursor ? endpoint.monotonicNanos() >= dueNanos : pollExpiredOutput())) {
             return false;
         }
         isSaving = true;
+        account.setBytes(COPY_COUNT * stateBytes);
         return true;
     }
 
@@ -127,6 +143,11 @@ final class CheckpointWriter {
 
     void cancelSave() {
         isSaving = false;
+        releaseMemory();
+    }
+
+    void releaseMemory() {
+        account.setBytes(0);
     }
 
     /** Returns the time up to which the output is durable. After a stop, that can be beyond the checkpoint. */
@@ -149,7 +170,10 @@ final class CheckpointWriter {
             return CompletableFuture.completedFuture(new Checkpoint(cursor, digest, List.of(), ChunkedBytes.EMPTY));
         }
         Pipeline fork = state.getPipeline().fork();
-        return endpoint.environment().scheduler().offload(() -> Checkpoint.encodePipeline(fork, cursor, digest));
+        Supplier<Checkpoint> encoder = () -> Checkpoint.encodePipeline(fork, cursor, digest);
+        return state.getStateBytes() > endpoint.capacities().getFragmentQuotaBytes() / 4
+                ? largeStepSlots.runInSlot(endpoint.monotonicNanos(), false, encoder)
+                : endpoint.scheduler().offload(encoder);
     }
 
     /** Saves {@code state} with the output that is still needed. */
@@ -164,12 +188,16 @@ final class CheckpointWriter {
                 store.save(state.withRetainedFrom(retainedFrom)),
                 _ -> {
                     isSaving = false;
+                    releaseMemory();
                     savedCursor = cursor;
                     consumerCheckpoints.recordLocalCheckpoint(store.getFragmentId(), cursor);
                     dueNanos = endpoint.monotonicNanos() + PERIOD_NANOS;
                     savedListener.accept(cursor);
                 },
-                failureListener::accept);
+                error -> {
+                    releaseMemory();
+                    failureListener.accept(error);
+                });
     }
 
     /** Returns the start of the output that consumers or the record still need. */

@@ -1,9 +1,11 @@
 package org.australis.dataflow;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.io.Environment;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.LiveBroadcaster;
@@ -29,6 +31,7 @@ final class DeliveryGate {
             Span span,
             @Nullable Supplier<@Nullable Segment> segment,
             long byteCount,
+            long retainedBytes,
             long digest,
             long originNanos,
             long heldNanos) {
@@ -46,6 +49,7 @@ final class DeliveryGate {
     private final long minWaitNanos;
 
     private final ArrayDeque<HeldOutput> heldOutputs = new ArrayDeque<>();
+    private final HeapBudget.Account account;
     private long heldBytes;
     private long limit;
     /** The end of the stable output, including what is held. */
@@ -65,6 +69,7 @@ final class DeliveryGate {
             long maxDelayNanos) {
         this.environment = environment;
         this.broadcaster = broadcaster;
+        account = environment.heap().openAccount(HeapBudget.Holder.FEED_HISTORY);
         this.limit = limit;
         this.identity = identity;
         this.deadlineNanos = deadlineNanos;
@@ -151,6 +156,7 @@ final class DeliveryGate {
 
     void close() {
         heldOutputs.clear();
+        account.setBytes(0);
         broadcaster.close();
     }
 
@@ -161,10 +167,15 @@ final class DeliveryGate {
     private void holdOutput(Span span, @Nullable Segment segment, long digest, long originNanos) {
         long byteCount = segment == null ? 0 : segment.estimateBytes();
         heldBytes += byteCount;
+        boolean isReclaimable =
+                segment != null && (segment.isLarge() || account.isHolderOverQuota(LiveBroadcaster.QUOTA_DIVISOR));
+        long retainedBytes = isReclaimable ? 0 : byteCount;
+        account.addBytes(retainedBytes);
         heldOutputs.add(new HeldOutput(
                 span,
-                segment == null ? null : segment.createReclaimableReference(),
+                segment == null ? null : isReclaimable ? new SoftReference<>(segment)::get : () -> segment,
                 byteCount,
+                retainedBytes,
                 digest,
                 originNanos,
                 environment.clock().monotonicNanos()));
@@ -212,6 +223,7 @@ final class DeliveryGate {
     private HeldOutput removeOutput() {
         HeldOutput output = heldOutputs.remove();
         heldBytes -= output.byteCount();
+        account.addBytes(-output.retainedBytes());
         return output;
     }
 }

@@ -80,9 +80,15 @@ public final class FragmentHost {
         readerLeases = new ReaderLeases(endpoint.environment().clock());
         frontiers = new FrontierCommitter(endpoint.environment());
         failures = new FailureRecorder(endpoint.name(), catalog);
+        resources = new StepResources(endpoint.environment());
         replicaServices = new ReplicaServices(
-                endpoint, failures, frontiers, lostRecordHandler, consumerCheckpoints, readerLeases);
-        resources = new StepResources(endpoint.scheduler(), endpoint.capacities());
+                endpoint,
+                failures,
+                frontiers,
+                lostRecordHandler,
+                consumerCheckpoints,
+                readerLeases,
+                resources.largeOutputSlots());
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
@@ -310,10 +316,9 @@ public final class FragmentHost {
             isPolling = true;
             Scheduler scheduler = endpoint.scheduler();
             scheduler.scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::poll);
-            scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), () -> {
-                MemoryGuard.enforceNodeQuota(replicas.values(), endpoint.capacities());
-                resources.memory().enforceQuota();
-            });
+            MemoryGuard guard = new MemoryGuard(endpoint.environment(), replicas.values(), resources.memory());
+            scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), guard::enforceQuotas);
+            resources.memory().setOverflowListener(() -> scheduler.execute(guard::enforceQuotas));
         }
     }
 

@@ -1,33 +1,91 @@
 package org.australis.dataflow;
 
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import org.australis.core.AustralisException;
-import org.australis.core.io.Capacities;
+import org.australis.core.io.Environment;
+import org.australis.core.io.HeapBudget;
+import org.australis.dataflow.step.LaneMemory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Stops the largest fragment when the state of all fragments together endangers the node. See journal/memory-quotas.md. */
+/** Stops the largest fragments when the state of all fragments together endangers the node. See journal/memory-quotas.md. */
 final class MemoryGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(MemoryGuard.class);
 
-    private MemoryGuard() {}
+    /** The programs, lanes, readers and files of a replica without state. */
+    private static final long REPLICA_BYTES = 12 << 10;
 
-    static void enforceNodeQuota(Collection<StageReplica> replicas, Capacities capacities) {
-        long quotaBytes = capacities.heapBytes() * 3 / 8;
-        long totalBytes =
-                replicas.stream().mapToLong(StageReplica::estimateStateBytes).sum();
-        if (totalBytes > quotaBytes) {
-            // A failed query holds state only to recompute lost output, and must not make another one fail.
-            StageReplica largest = Collections.max(
-                    replicas,
-                    Comparator.comparing((StageReplica replica) ->
-                                    !replica.isQueryRunning() && replica.estimateStateBytes() > 0)
-                            .thenComparingLong(StageReplica::estimateStateBytes));
-            largest.onFailure(new AustralisException(
-                    AustralisException.Code.LIMIT_EXCEEDED,
-                    "its state of " + largest.estimateStateBytes()
-                            + " bytes is the largest on a node whose fragments hold " + totalBytes
-                            + " bytes, which exceeds the node's memory quota of " + quotaBytes + " bytes"));
-            enforceNodeQuota(replicas, capacities);
+    /** What the guard needs of a replica. */
+    interface Replica {
+        long estimateStateBytes();
+
+        boolean isQueryRunning();
+
+        void onFailure(RuntimeException error);
+
+        /** Releases the replica, which its host then restarts from its checkpoint. */
+        void close();
+    }
+
+    private record Candidate(Replica replica, boolean isQueryRunning, long stateBytes) {}
+
+    private final Collection<? extends Replica> replicas;
+    private final LaneMemory lanes;
+    private final long maxQuotaBytes;
+    private final long minQuotaBytes;
+    private final HeapBudget.Account replicaAccount;
+    private final HeapBudget.Account stateAccount;
+
+    /** {@code replicas} is the host's live collection. */
+    MemoryGuard(Environment environment, Collection<? extends Replica> replicas, LaneMemory lanes) {
+        this.replicas = replicas;
+        this.lanes = lanes;
+        maxQuotaBytes = environment.capacities().heapBytes() * 3 / 8;
+        minQuotaBytes = environment.capacities().getFragmentQuotaBytes();
+        replicaAccount = environment.heap().openAccount(HeapBudget.Holder.REPLICAS);
+        stateAccount = environment.heap().openAccount(HeapBudget.Holder.STABLE_STATE);
+    }
+
+    /** Enforces the quota of stable state, and then that of tentative state. */
+    void enforceQuotas() {
+        replicaAccount.setBytes(REPLICA_BYTES * replicas.size());
+        stateAccount.setBytes(
+                replicas.stream().mapToLong(Replica::estimateStateBytes).sum());
+        long quotaBytes = Math.clamp(stateAccount.computeLimitBytes(), minQuotaBytes, maxQuotaBytes);
+        if (stateAccount.getBytes() > quotaBytes) {
+            failLargestReplicas(quotaBytes);
+        }
+        lanes.enforceQuota();
+    }
+
+    private void failLargestReplicas(long quotaBytes) {
+        // A failed query holds state only to recompute lost output, and must not make another one fail.
+        List<Candidate> candidates = replicas.stream()
+                .map(replica -> new Candidate(replica, replica.isQueryRunning(), replica.estimateStateBytes()))
+                .filter(candidate -> candidate.stateBytes() > 0)
+                .sorted(Comparator.comparing(Candidate::isQueryRunning)
+                        .thenComparing(Candidate::stateBytes, Comparator.reverseOrder()))
+                .toList();
+        for (Candidate candidate : candidates) {
+            if (stateAccount.getBytes() <= quotaBytes) {
+                return;
+            }
+            try {
+                candidate
+                        .replica()
+                        .onFailure(new AustralisException(
+                                AustralisException.Code.LIMIT_EXCEEDED,
+                                "its state of " + candidate.stateBytes()
+                                        + " bytes is the largest on a node whose fragments hold "
+                                        + stateAccount.getBytes()
+                                        + " bytes, which exceeds the node's memory quota of " + quotaBytes + " bytes"));
+            } catch (RuntimeException exception) {
+                LOG.error("Cannot stop a replica with {} bytes of state", candidate.stateBytes(), exception);
+                candidate.replica().close();
+            }
+            stateAccount.addBytes(-candidate.stateBytes());
         }
     }
 }

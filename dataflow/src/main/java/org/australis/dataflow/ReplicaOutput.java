@@ -57,6 +57,7 @@ final class ReplicaOutput {
                 endpoint.monotonicNanos());
         long durableFrontier = Math.max(recovered.findSyncedEnd(), committer.getDurableFrontier(id));
         for (Feed feed : feeds) {
+            feed.limitMemory(endpoint.heap());
             long limit = isLastStage ? Math.max(feed.getRetainedFrom(), durableFrontier) : Timestamps.END;
             gates.add(new DeliveryGate(
                     endpoint.environment(),
@@ -196,7 +197,7 @@ final class ReplicaOutput {
 
     /** See {@link LiveBroadcaster#poll}. */
     void poll(long nextPollNanos) {
-        gates.getFirst().getBroadcaster().poll(nextPollNanos);
+        gates.forEach(gate -> gate.getBroadcaster().poll(nextPollNanos));
     }
 
     void close() {

@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.step.WorkerSlots;
 import org.australis.transport.Endpoint;
 
 /** What the stage replicas of one node share. */
@@ -9,4 +10,5 @@ record ReplicaServices(
         FrontierCommitter frontiers,
         LostRecordHandler lostRecordHandler,
         ConsumerCheckpoints consumerCheckpoints,
-        ReaderLeases readerLeases) {}
+        ReaderLeases readerLeases,
+        WorkerSlots largeStepSlots) {}

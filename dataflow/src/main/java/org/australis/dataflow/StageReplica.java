@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * One replica of a stage's fragment, from its recovery until it is closed. A disk fault replaces it with a new one. This class connects
  * and polls the parts; {@link ReplicaState} has the states.
  */
-final class StageReplica {
+final class StageReplica implements MemoryGuard.Replica {
     private final Endpoint endpoint;
     private final DeployedQuery query;
     private final FragmentId id;
@@ -61,14 +61,8 @@ final class StageReplica {
         boolean isStopped = query.getEntry().dropped() || services.failures().findFailure(query, id) != null;
         StableState stableState = isStopped ? loader.loadFrontier(checkpoint) : loader.loadState(checkpoint);
         output = new ReplicaOutput(endpoint, services.frontiers(), query, recovered);
-        CheckpointWriter checkpoints = new CheckpointWriter(
-                endpoint,
-                store,
-                services.consumerCheckpoints(),
-                services.readerLeases(),
-                query,
-                id.toStep(),
-                stableState.getOutputFrontier());
+        CheckpointWriter checkpoints =
+                new CheckpointWriter(services, store, query, id.toStep(), stableState.getOutputFrontier());
         if (checkpoint != null || query.hasEarlierReplicas(id.stage())) {
             checkpoints.waitForUnknownLeases();
         }
@@ -152,7 +146,8 @@ final class StageReplica {
     }
 
     /** Fails the replica for a permanent {@code error}, and closes it for any other. */
-    void onFailure(RuntimeException error) {
+    @Override
+    public void onFailure(RuntimeException error) {
         lifecycle.onFailure(error);
     }
 
@@ -164,7 +159,8 @@ final class StageReplica {
         capturer.repeatCheckpointReport();
     }
 
-    void close() {
+    @Override
+    public void close() {
         lifecycle.close();
     }
 
@@ -222,12 +218,14 @@ final class StageReplica {
         return lifecycle.findRun();
     }
 
-    long estimateStateBytes() {
+    @Override
+    public long estimateStateBytes() {
         return isClosed() ? 0 : lifecycle.getState().stableState().getStateBytes();
     }
 
     /** Returns false if the replica only recomputes output, which a later attempt can do as well. */
-    boolean isQueryRunning() {
+    @Override
+    public boolean isQueryRunning() {
         return query.isRunning()
                 && !query.getEntry().dropped()
                 && !query.getEntry().isRepair();
@@ -292,6 +290,7 @@ final class StageReplica {
     }
 
     private void releaseResources() {
+        capturer.close();
         recovery.close();
         repairer.close();
         output.close();

@@ -25,8 +25,9 @@ final class StateCapturer {
 
     /** Starts a checkpoint that is due. A stopped replica then frees its state, and makes the rest of its output durable. */
     void poll() {
-        if ((isRunning() || checkpoints.hasUnsavedCopy() || isStateUsable())
-                && checkpoints.tryBeginSave(lifecycle.getStableFrontier())) {
+        long stateBytes = lifecycle.getState().stableState().getStateBytes();
+        if ((isRunning() ? checkpoints.hasMemoryFor(stateBytes) : checkpoints.hasUnsavedCopy() || isStateUsable())
+                && checkpoints.tryBeginSave(lifecycle.getStableFrontier(), stateBytes)) {
             runWithStableState(this::saveCheckpoint);
         } else if (!isRunning() && !checkpoints.isSaving()) {
             if (!isFinished()) {
@@ -34,6 +35,10 @@ final class StateCapturer {
             }
             checkpoints.saveOutputEnd(lifecycle.getLoggedFrontier(), lifecycle::onFailure);
         }
+    }
+
+    void close() {
+        checkpoints.releaseMemory();
     }
 
     /** A replica that may have lost its state overrides the reports of its earlier run, which the ingest members still pass on. */

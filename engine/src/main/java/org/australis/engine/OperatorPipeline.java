@@ -88,6 +88,11 @@ final class OperatorPipeline implements Pipeline {
         }
     }
 
+    private boolean sharesOperators() {
+        AtomicInteger count = holderCount;
+        return count != null && count.get() > 1;
+    }
+
     private void connectOperators() {
         outputs.clear();
         for (OperatorGraph.Vertex vertex : graph.vertices()) {
@@ -167,7 +172,10 @@ final class OperatorPipeline implements Pipeline {
         boolean canOverflow =
                 Timestamps.add(from, graph.safeStepDuration()) < limit || isLargeInput(readInput, from, limit);
         if (!allowsLargeOutput
-                && needsLargeCopies(readInput, canOverflow, graph.stateGrowth().canEmitTable(from, limit))) {
+                && needsLargeCopies(
+                        readInput,
+                        canOverflow || sharesOperators(),
+                        graph.stateGrowth().canEmitTable(from, limit))) {
             return null;
         }
         acquireOperators();

@@ -217,6 +217,20 @@ class PipelineTest {
         assertThat(pipeline.advance(21).rowCount()).isEqualTo(250_000);
     }
 
+    @Test
+    void firstStepAfterAForkOfLargeStateNeedsLargeOutput() {
+        PlanNode window = new PlanNode.WindowAggregate(
+                INPUT, PlanNode.WindowAggregate.Phase.PARTIAL, 0, 10, 10, 0, List.of(1), List.of(), false, false);
+        Pipeline pipeline = PipelineCompiler.compile(window, OPTIONS).create();
+        pipeline.accept(0, createRows(11, IntStream.range(0, 250_000).toArray()));
+        pipeline.advance(12);
+        Pipeline fork = pipeline.fork();
+
+        assertThat(fork.runStep(List.of(), 12, 13, false)).isNull();
+        assertThat(fork.runStep(List.of(), 12, 13, true)).isNotNull();
+        assertThat(pipeline.runStep(List.of(), 12, 13, false)).isNotNull();
+    }
+
     /** Keeps the rows with {@code 10 / n > 0}. */
     private static PlanNode createDivisionFilter() {
         Expression quotient = createCall(ScalarFunction.DIVIDE, DataType.INT, 10, createColumn(SCHEMA, "n"));

@@ -73,7 +73,7 @@ public final class IngestService implements LocalPartitions {
         this.topology = topology;
         this.maxChunkBytes = maxChunkBytes;
         epochGuard = new EpochGuard(endpoint.environment(), catalog);
-        transferMemory = new TransferMemory(endpoint.capacities());
+        transferMemory = new TransferMemory(endpoint.capacities(), endpoint.heap());
         directories = new CopyDirectories(endpoint.environment());
         diskProbe = new DiskProbe(endpoint.environment());
     }

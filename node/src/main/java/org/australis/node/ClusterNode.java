@@ -28,6 +28,7 @@ import org.australis.dataflow.step.WorkMeter;
 import org.australis.ingest.IngestService;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
+import org.australis.node.admin.CatalogMemory;
 import org.australis.node.admin.DrainFencer;
 import org.australis.node.admin.PlanUpgrader;
 import org.australis.node.admin.QueryRecoverer;
@@ -89,6 +90,9 @@ public final class ClusterNode {
                                 .thenApply(isWritable ->
                                         createReplicaReport(isWritable, voter != null && voter.isVoting())))
                 .start();
+        CatalogMemory catalogMemory = new CatalogMemory(endpoint);
+        catalog.addListener(_ -> catalogMemory.applyCatalog(catalog.getSnapshot()));
+        catalogMemory.applyCatalog(catalog.getSnapshot());
         tokens.start();
         restoreTokens.start();
         catalog.start(this::listVotersByDistance);

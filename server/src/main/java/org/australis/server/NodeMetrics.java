@@ -27,6 +27,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.step.ScanErrors;
@@ -111,6 +112,12 @@ final class NodeMetrics {
                         "australis_heap_max_bytes",
                         "Heap limit.",
                         Runtime.getRuntime().maxMemory()),
+                createEnumGauge(
+                        "australis_heap_counted_bytes",
+                        "Heap that the memory budget counts.",
+                        "holder",
+                        List.of(HeapBudget.Holder.values()),
+                        process.getEnvironment().heap()::getBytes),
                 createGauge("australis_disk_usable_bytes", "Free space for the data directory.", usableBytes),
                 createGauge("australis_disk_queue_bytes", "Writes that wait for the disk.", storage.queuedBytes()),
                 createGauge(

@@ -70,6 +70,7 @@ public final class NodeServer implements AutoCloseable {
                 ListenAddresses.selectAddress(httpAddress.getHostString(), httpAddress.getPort(), tls != null),
                 tls,
                 endpoint.authenticator(),
+                endpoint.heap(),
                 router);
         adminTokenReloader =
                 new AdminTokenReloader(credentials, hash -> process.execute(() -> clusterNode.setAdminTokenHash(hash)));

@@ -26,8 +26,8 @@ final class NodeProcess implements AutoCloseable {
 
     final AustralisClient client;
     final ClusterDirectory directory;
+    final Process process;
     private final Path logFile;
-    private final Process process;
 
     /** Creates a cluster of this node alone. */
     NodeProcess(Path path) throws IOException {
@@ -35,17 +35,22 @@ final class NodeProcess implements AutoCloseable {
     }
 
     NodeProcess(Path path, ClusterDirectory directory, String name) throws IOException {
+        this(path, directory, name, NodeMain.class, List.of());
+    }
+
+    /** {@code mainClass} takes the arguments of {@link NodeMain}. */
+    NodeProcess(Path path, ClusterDirectory directory, String name, Class<?> mainClass, List<String> jvmOptions)
+            throws IOException {
         this.directory = directory;
         logFile = path.resolve(name + ".log");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(NodeJvmOptions.listOptions(HEAP_MEBIBYTES, 1));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
+        command.add("-XX:+DisplayVMOutputToStderr");
+        command.addAll(jvmOptions);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
         command.addAll(List.of("--cluster", path.toString(), "--name", name));
-        process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(logFile.toFile())
-                .start();
+        process = new ProcessBuilder(command).redirectError(logFile.toFile()).start();
         client = AustralisClient.connect(directory, "r01");
         // Otherwise the client's calls would wait for the node to return.
         Futures.addCallbacks(process.onExit(), _ -> client.close(), _ -> {});

@@ -25,6 +25,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.client.RowBuffer;
 import org.australis.client.Source;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.junit.jupiter.api.AfterAll;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One-shot SELECTs whose outcome depends on the memory quotas or the slots, on a node with a heap of 256 MiB. */
 @Timeout(180)
@@ -50,6 +54,12 @@ class SelectProcessTest {
         for (int firstId = 0; firstId < NUMBER_COUNT; firstId += 10_000) {
             sendNumbers("numbers", firstId, firstId + 10_000);
         }
+        node.client.executeSql("CREATE REFERENCE TABLE weights (id INT NOT NULL, weight DOUBLE NOT NULL)");
+        int rowCount = 300_000;
+        node.client.loadReferenceTable("weights", new Batch(rowCount, new long[rowCount], new Column[] {
+            new Column.Ints(IntStream.range(0, rowCount).toArray(), null),
+            new Column.Doubles(new double[rowCount], null)
+        }));
     }
 
     @AfterAll
@@ -145,6 +155,23 @@ class SelectProcessTest {
                 assertThat(readIds(result))
                         .isEqualTo(IntStream.range(0, NUMBER_COUNT).boxed().toList());
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT n.id FROM numbers n JOIN weights w ON n.id = w.id",
+                "SELECT id, MAX(LPAD(CAST(id AS VARCHAR), 50, 'x')) FROM TABLE(TUMBLE(TABLE numbers, DESCRIPTOR(ts), INTERVAL '150' SECOND)) GROUP BY window_start, window_end, id"
+            })
+    void idleCursorsWithLargeStepsFailInsteadOfTheNode(String select) throws SQLException {
+        List<ResultSet> results = new ArrayList<>();
+        try (Connection connection = connectJdbc()) {
+            for (int index = 0; index < 18; index++) {
+                results.add(openCursor(connection, select));
+            }
+
+            assertThat(readIds(results.getLast())).hasSizeGreaterThanOrEqualTo(150_000);
         }
     }
 

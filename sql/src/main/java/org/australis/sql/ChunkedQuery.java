@@ -55,6 +55,11 @@ public final class ChunkedQuery {
         return query.streamPipelines().mapToLong(Pipeline::estimateStateBytes).sum();
     }
 
+    /** Returns the size of the rows that wait between the pipelines. */
+    public long estimateBufferedBytes() {
+        return root.estimateBufferedBytes();
+    }
+
     /** Returns how many expression evaluations failed and yielded NULL. */
     public long getErrorCount() {
         return query.getErrorCount();
@@ -86,6 +91,14 @@ public final class ChunkedQuery {
                 Batch rows = query.selectScanInput(id.index(), rowsByTable.getOrDefault(scan.table(), Batch.EMPTY));
                 partitions.getFirst().addInput(0, rows);
             }
+        }
+
+        long estimateBufferedBytes() {
+            return producers.stream().mapToLong(Step::estimateBufferedBytes).sum()
+                    + partitions.stream()
+                            .mapToLong(partition ->
+                                    PortBatch.estimateTotalBytes(partition.input) + partition.output.estimateBytes())
+                            .sum();
         }
 
         /** Advances {@link #frontier}, at most to {@code limit}, and returns the output of that span. */

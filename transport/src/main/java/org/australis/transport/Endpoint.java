@@ -3,6 +3,7 @@ package org.australis.transport;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Environment;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
 import org.australis.core.io.Timeouts;
@@ -28,6 +29,10 @@ public record Endpoint(
 
     public Capacities capacities() {
         return environment.capacities();
+    }
+
+    public HeapBudget heap() {
+        return environment.heap();
     }
 
     public Timeouts timeouts() {

@@ -288,6 +288,7 @@ public final class QuerySubscription {
         disconnect();
         deleteFeed();
         feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities());
+        feed.limitMemory(endpoint.heap());
         merger = new VersionMerger(
                 feed,
                 index -> new Overlay(

@@ -12,4 +12,29 @@ public record Environment(
         BootRegisters bootRegisters,
         RandomGenerator random,
         Capacities capacities,
-        Timeouts timeouts) {}
+        Timeouts timeouts,
+        HeapBudget heap) {
+    /** Creates the environment of a process that has just started, and so has an empty heap budget. */
+    public Environment(
+            Clock clock,
+            Scheduler scheduler,
+            Transport transport,
+            Storage storage,
+            BootMemory bootMemory,
+            BootRegisters bootRegisters,
+            RandomGenerator random,
+            Capacities capacities,
+            Timeouts timeouts) {
+        this(
+                clock,
+                scheduler,
+                transport,
+                storage,
+                bootMemory,
+                bootRegisters,
+                random,
+                capacities,
+                timeouts,
+                new HeapBudget(capacities.heapBytes()));
+    }
+}

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedMessage;
@@ -33,14 +34,20 @@ public final class LiveBroadcaster {
     private static final long HEALTHY_LEAD_NANOS = 375 * Timestamps.MILLISECOND;
 
     private static final long HISTORY_BYTES = 512 << 10;
+
+    /** The histories of a node may hold this fraction of its heap. Beyond it, each keeps only {@link #MIN_HISTORY_BYTES}. */
+    public static final int QUOTA_DIVISOR = 8;
+
+    private static final long MIN_HISTORY_BYTES = 4 << 10;
     private static final int CONFIRMATION_BYTES = 96;
 
-    /** {@code message} yields null if the collector has reclaimed a large segment. */
+    /** {@code message} yields null if the collector has reclaimed a large segment, whose {@code retainedBytes} are 0. */
     private record Entry(
             Supplier<@Nullable FeedMessage> message,
             long end,
             long publishNanos,
             int byteCount,
+            int retainedBytes,
             boolean extendsOutput) {}
 
     private static final class Subscriber {
@@ -66,6 +73,7 @@ public final class LiveBroadcaster {
     private final Endpoint endpoint;
     private final Map<Session, Subscriber> subscribers = new LinkedHashMap<>();
     private final ArrayList<Entry> history = new ArrayList<>();
+    private final HeapBudget.Account account;
     private final long maxHoldNanos;
     /** Consecutive segments without rows that have not been sent. */
     private FeedMessage.@Nullable Data heldData;
@@ -90,6 +98,7 @@ public final class LiveBroadcaster {
     public LiveBroadcaster(Endpoint endpoint, long stableFrontier, long maxHoldNanos) {
         this.maxHoldNanos = maxHoldNanos;
         this.endpoint = endpoint;
+        account = endpoint.heap().openAccount(HeapBudget.Holder.FEED_HISTORY);
         this.stableFrontier = stableFrontier;
         liveFrontier = stableFrontier;
     }
@@ -146,8 +155,9 @@ public final class LiveBroadcaster {
         heldData = new FeedMessage.Data(Objects.requireNonNullElse(joined, segment), originNanos);
     }
 
-    /** Sends the segments without rows that cannot wait until {@code nextPollNanos}. */
+    /** Sends the segments without rows that cannot wait until {@code nextPollNanos}, and frees memory that others need. */
     public void poll(long nextPollNanos) {
+        enforceMemoryQuota();
         if (nextPollNanos > holdEndNanos) {
             pushHeldData();
         }
@@ -171,6 +181,7 @@ public final class LiveBroadcaster {
                 },
                 data.segment().to(),
                 data.segment().estimateBytes(),
+                data.segment().isLarge() ? 0 : data.segment().estimateBytes(),
                 extendsOutput);
     }
 
@@ -186,14 +197,22 @@ public final class LiveBroadcaster {
     public void publishConfirmation(Span span, long digest) {
         stableFrontier = Math.max(stableFrontier, span.to());
         pushHeldData();
-        pushMessage(() -> new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES, false);
+        pushMessage(
+                () -> new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES, CONFIRMATION_BYTES, false);
     }
 
-    private void pushMessage(Supplier<@Nullable FeedMessage> message, long end, int byteCount, boolean extendsOutput) {
+    private void pushMessage(
+            Supplier<@Nullable FeedMessage> message,
+            long end,
+            int byteCount,
+            int retainedBytes,
+            boolean extendsOutput) {
         expireHistory();
-        history.add(new Entry(message, end, endpoint.monotonicNanos(), byteCount, extendsOutput));
+        history.add(new Entry(message, end, endpoint.monotonicNanos(), byteCount, retainedBytes, extendsOutput));
         historyBytes += byteCount;
+        account.addBytes(retainedBytes);
         sendToAll();
+        enforceMemoryQuota();
         if (byteCount > HISTORY_BYTES) {
             // Otherwise a feed that falls silent would hold the segment until its next one.
             endpoint.scheduler().schedule(endpoint.timeouts().failureTimeoutNanos(), this::expireHistory);
@@ -256,6 +275,10 @@ public final class LiveBroadcaster {
     public void close() {
         subscribers.keySet().forEach(Session::close);
         subscribers.clear();
+        heldData = null;
+        while (!history.isEmpty()) {
+            removeOldestEntry();
+        }
     }
 
     private void scheduleStatus() {
@@ -331,9 +354,21 @@ public final class LiveBroadcaster {
         long oldestNanos = endpoint.monotonicNanos() - endpoint.timeouts().sessionTimeoutNanos();
         while (!history.isEmpty()
                 && (historyBytes > HISTORY_BYTES || history.getFirst().publishNanos() < oldestNanos)) {
-            historyBytes -= history.removeFirst().byteCount();
-            firstSequence++;
+            removeOldestEntry();
         }
+    }
+
+    private void enforceMemoryQuota() {
+        while (account.getBytes() > MIN_HISTORY_BYTES && account.isHolderOverQuota(QUOTA_DIVISOR)) {
+            removeOldestEntry();
+        }
+    }
+
+    private void removeOldestEntry() {
+        Entry entry = history.removeFirst();
+        historyBytes -= entry.byteCount();
+        account.addBytes(-entry.retainedBytes());
+        firstSequence++;
     }
 
     private static void sendEntry(Subscriber subscriber, Entry entry) {

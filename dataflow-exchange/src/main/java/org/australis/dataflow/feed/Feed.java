@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.australis.core.io.Capacities;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -25,11 +26,16 @@ public final class Feed {
     /** A spilled segment has about the size of a block, and moving it takes a read and a write. */
     private static final int MAX_MOVED_SEGMENT_COUNT = 16;
 
+    /** All feeds of a node may hold this fraction of its heap. Beyond it, each keeps that fraction of a block. */
+    private static final int QUOTA_DIVISOR = 12;
+
     private final SegmentLog log;
     private final Overlay overlay;
 
     private final int stepRowCount;
     private final int prefetchBytes;
+    private final int blockBytes;
+    private HeapBudget.@Nullable Account account;
     private long liveFrontier;
     private long quotaBytes = Long.MAX_VALUE;
     private @Nullable Runnable deferralListener;
@@ -46,10 +52,16 @@ public final class Feed {
     /** Opens a feed whose stable prefix has been synced up to {@code syncedEnd}. What it lacks of that is damaged. */
     public Feed(Storage storage, String directory, long start, long syncedEnd, Capacities capacities) {
         stepRowCount = capacities.stepRowCount();
+        blockBytes = capacities.blockBytes();
         prefetchBytes = capacities.getPrefetchBytes();
         log = new SegmentLog(storage, directory + "/stable", start, syncedEnd, capacities.blockBytes());
         overlay = new Overlay(storage, directory + "/tentative", capacities.blockBytes());
         liveFrontier = log.getEnd();
+    }
+
+    /** Counts the rows in memory in {@code heap} until the feed is closed, and moves them to disk sooner while that is scarce. */
+    public void limitMemory(HeapBudget heap) {
+        account = heap.openAccount(HeapBudget.Holder.FEEDS);
     }
 
     /** Returns {@link Capacities#stepRowCount}. */
@@ -247,6 +259,7 @@ public final class Feed {
             }
             appendStable(next.loadIntoMemory());
         }
+        updateAccount();
     }
 
     /** Discards the segments from {@code time} on, which must not be before the stable frontier. */
@@ -313,12 +326,18 @@ public final class Feed {
 
     /** Returns a future that completes when the stable prefix is durable. Calls must not overlap. */
     public CompletableFuture<Void> sync() {
-        return log.sync();
+        CompletableFuture<Void> sync = log.sync();
+        updateAccount();
+        return sync;
     }
 
     /** Closes the files. The synced stable prefix stays on disk. */
     public void close() {
         log.close();
+        if (account != null) {
+            account.setBytes(0);
+            account = null;
+        }
         overlay.removeBefore(Timestamps.END);
     }
 
@@ -330,6 +349,7 @@ public final class Feed {
     public void store(Segment segment) {
         if (!segment.isStable() || segment.from() > log.getEnd() || isStablePrefixFull()) {
             overlay.put(segment);
+            enforceMemoryQuota();
         } else {
             appendStable(segment);
             extendStablePrefix();
@@ -346,6 +366,24 @@ public final class Feed {
         log.append(segment);
         if (!overlay.isEmpty()) {
             overlay.removeBefore(log.getEnd());
+        }
+        enforceMemoryQuota();
+    }
+
+    private void enforceMemoryQuota() {
+        updateAccount();
+        if (account != null
+                && account.getBytes() > blockBytes / QUOTA_DIVISOR
+                && account.isHolderOverQuota(QUOTA_DIVISOR)) {
+            log.flush();
+            overlay.spillAllRows();
+            updateAccount();
+        }
+    }
+
+    private void updateAccount() {
+        if (account != null) {
+            account.setBytes(log.getTailBytes() + overlay.getUnspilledBytes());
         }
     }
 }

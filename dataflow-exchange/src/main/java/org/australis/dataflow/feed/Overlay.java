@@ -53,6 +53,17 @@ public final class Overlay {
         return spilledBytes;
     }
 
+    long getUnspilledBytes() {
+        return unspilledBytes;
+    }
+
+    /** Moves all rows in memory to a file. */
+    void spillAllRows() {
+        while (!unspilled.isEmpty()) {
+            spillOldest();
+        }
+    }
+
     boolean isEmpty() {
         return segmentsByStart.isEmpty();
     }

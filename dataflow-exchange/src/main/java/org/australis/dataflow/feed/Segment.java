@@ -113,7 +113,7 @@ public final class Segment {
     }
 
     /** Returns whether the segment is too large for every feed of a process to retain one. */
-    boolean isLarge() {
+    public boolean isLarge() {
         return estimateBytes() > MAX_CACHED_BYTES;
     }
 

@@ -191,7 +191,12 @@ final class SegmentLog {
         return tail.isEmpty() ? end : tail.getFirst().from();
     }
 
-    private void flush() {
+    long getTailBytes() {
+        return tailBytes;
+    }
+
+    /** Moves the segments in memory to a file. */
+    void flush() {
         if (!tail.isEmpty()) {
             files.append(List.copyOf(tail));
             tail.clear();

@@ -26,7 +26,7 @@ public final class ChainHost {
         this.loopBudget = loopBudget;
         this.endpoint = endpoint;
         this.resources = resources;
-        logMemory = new EventLog.Memory(endpoint.capacities().heapBytes());
+        logMemory = new EventLog.Memory(endpoint.heap());
         endpoint.messenger().listen(Service.LANES, ConsumerHandler::new);
     }
 

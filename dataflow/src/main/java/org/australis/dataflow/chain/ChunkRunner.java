@@ -58,6 +58,7 @@ final class ChunkRunner {
                                 .largeOutputSlots()
                                 .runInSlot(
                                         context.getNowNanos(),
+                                        false,
                                         () -> computeChunk(pipeline, List.of(), limit, label, true)))
                 .thenApply(chunk -> {
                     if (runningPipeline == null) {
@@ -92,8 +93,14 @@ final class ChunkRunner {
         long estimatedNanos = cost.estimateTypicalNanos(rowCount, from, to);
         WorkerSlots slots = context.resources().liveSlots();
         return slots.canQueueStep(estimatedNanos)
-                ? slots.queueStep(estimatedNanos, computation)
-                : slots.runInSlot(startNanos, computation);
+                ? slots.queueStep(
+                        estimatedNanos,
+                        startNanos,
+                        false,
+                        computation,
+                        chunk -> chunk.map(value -> value.output().estimateBytes())
+                                .orElse(0L))
+                : slots.runInSlot(startNanos, false, computation);
     }
 
     private Optional<Chunk> computeChunk(

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.australis.core.io.Clock;
+import org.australis.core.io.HeapBudget;
 
 /** The recent events of one tree as a producer emits them, with the position of each consumer. */
 public final class EventLog {
@@ -17,11 +18,12 @@ public final class EventLog {
     /** Bounds the events that the logs of one node keep for consumers that are behind or not connected. */
     static final class Memory {
         private final long quotaBytes;
-        private long usedBytes;
+        private final HeapBudget.Account account;
         private int logCount;
 
-        Memory(long heapBytes) {
-            quotaBytes = heapBytes / 64;
+        Memory(HeapBudget heap) {
+            quotaBytes = heap.getHeapBytes() / 64;
+            account = heap.openAccount(HeapBudget.Holder.INPUT);
         }
 
         /** Returns how many bytes of one tree a consumer gets beyond those that it has acknowledged. */
@@ -115,7 +117,8 @@ public final class EventLog {
         long neededSequence = findNeededSequence();
         while (firstSequence < neededSequence
                 && (entries.getFirst().appendNanos() < oldestNanos
-                        || (memory.usedBytes > memory.quotaBytes && byteCount > memory.quotaBytes / memory.logCount))) {
+                        || (memory.account.getBytes() > memory.quotaBytes
+                                && byteCount > memory.quotaBytes / memory.logCount))) {
             addBytes(-entries.removeFirst().byteCount());
             firstSequence++;
         }
@@ -155,6 +158,6 @@ public final class EventLog {
 
     private void addBytes(long count) {
         byteCount += count;
-        memory.usedBytes += count;
+        memory.account.addBytes(count);
     }
 }

@@ -5,6 +5,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.chain.PlanGraph;
@@ -247,6 +248,13 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
                 identity.fragment());
         lanes.suspendForks(lanes.getForemostLane().getFrontier());
         states.discardTentativeLanes();
+    }
+
+    /** The stable state is not in doubt, so the replica restarts and the query does not fail. */
+    @Override
+    public void onMemoryFailure(RuntimeException error) {
+        output.onFailure(new AustralisException(
+                AustralisException.Code.UNAVAILABLE, "its tentative state is inconsistent: " + error, error));
     }
 
     void runTick() {

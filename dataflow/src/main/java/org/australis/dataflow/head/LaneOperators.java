@@ -126,6 +126,19 @@ final class LaneOperators {
         return footprints;
     }
 
+    long estimateStateBytes() {
+        return measureStage(Pipeline::estimateStateBytes) + measureScans(Pipeline::estimateStateBytes);
+    }
+
+    /** Returns the size of the accepted rows and of the scans' output that the running step has yet to consume. */
+    long estimateInputBytes() {
+        long byteCount = stage.estimateInputBytes();
+        for (BufferedPipeline scan : scans) {
+            byteCount += scan.estimateInputBytes();
+        }
+        return byteCount;
+    }
+
     long measureStage(ToLongFunction<Pipeline> measure) {
         return stage.measurePipeline(measure);
     }

@@ -126,8 +126,7 @@ final class LaneState implements StableState {
         LaneOperators current = getOperators();
         program = current.getProgram();
         stageCursor = current.getStageCursor();
-        stateBytes =
-                current.measureStage(Pipeline::estimateStateBytes) + current.measureScans(Pipeline::estimateStateBytes);
+        stateBytes = current.estimateStateBytes();
         footprints = current.measureFootprints();
     }
 

@@ -8,9 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
+import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.LoopBudget;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
@@ -43,6 +45,7 @@ final class StepExecutor {
     private static final class Request {
         final LaneStep step;
         final StepPriority priority;
+        long waitingBytes;
 
         Request(LaneStep step, StepPriority priority) {
             this.step = step;
@@ -104,7 +107,7 @@ final class StepExecutor {
         }
         Request request = new Request(step, listener.findPriority(step.getLane()));
         if (previous == null || !request.priority.isBacklog()) {
-            requests.put(step, request);
+            putRequest(request);
             requestTurn(request);
         }
     }
@@ -114,12 +117,34 @@ final class StepExecutor {
         workerRuns.values().forEach(run -> run.operators().cancel());
     }
 
+    private void putRequest(Request request) {
+        LaneStep step = request.step;
+        removeRequest(step);
+        requests.put(step, request);
+        request.waitingBytes = step.isStarted() ? step.getState().getOperators().estimateInputBytes() : 0;
+        getSlots(request).addWaitingBytes(request.waitingBytes);
+    }
+
+    private void removeRequest(LaneStep step) {
+        Request request = requests.remove(step);
+        if (request != null) {
+            getSlots(request).addWaitingBytes(-request.waitingBytes);
+        }
+    }
+
+    private WorkerSlots getSlots(Request request) {
+        return request.priority.isBacklog() ? resources.backgroundSlots() : resources.liveSlots();
+    }
+
     private void requestTurn(Request request) {
         long order = request.priority.order();
         if (request.priority.isBacklog()) {
             resources
                     .backgroundSlots()
-                    .acquire(order, slot -> scheduler.executeInBackground(order, () -> runTurn(request, slot)));
+                    .acquire(
+                            order,
+                            !request.step.isStarted(),
+                            slot -> scheduler.executeInBackground(order, () -> runTurn(request, slot)));
         } else {
             scheduler.executeComputation(order - clock.monotonicNanos(), () -> runTurn(request, null));
         }
@@ -133,38 +158,61 @@ final class StepExecutor {
         if (request.priority.isBacklog() && !admission.tryAdmitStep(step.getState())) {
             // The head submits the step again at its next update.
             releaseSlot(backlogSlot);
-            requests.remove(step);
+            removeRequest(step);
             return;
         }
         listener.prepareChunk(step);
         long estimatedNanos =
                 getCost(request).estimateTypicalNanos(step.getRowCount(), step.getPosition(), step.getEnd());
-        if (loopBudget.canRunStep(
+        if (backlogSlot == null && !step.isStarted() && resources.liveSlots().isMemoryScarce()) {
+            requestWorker(request, false);
+        } else if (loopBudget.canRunStep(
                 getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
             releaseSlot(backlogSlot);
             runOnLoop(request);
         } else if (backlogSlot != null) {
             runOnWorker(request, backlogSlot::runOnWorker, false);
         } else if (resources.liveSlots().canQueueStep(estimatedNanos)) {
-            runOnWorker(request, work -> resources.liveSlots().queueStep(estimatedNanos, work), false);
+            queueStep(request, estimatedNanos);
         } else {
             requestWorker(request, false);
         }
     }
 
+    private void queueStep(Request request, long estimatedNanos) {
+        LaneOperators operators = request.step.getState().getOperators();
+        long previousStateBytes = request.step.getState().getStateBytes();
+        boolean isNewStep = !request.step.isStarted();
+        ToLongFunction<Result> sizer = result -> Math.max(0, operators.estimateStateBytes() - previousStateBytes)
+                + operators.estimateInputBytes()
+                + result.chunk()
+                        .map(LaneStep.Chunk::output)
+                        .map(EncodedBucket::estimateBytes)
+                        .orElse(0L);
+        runOnWorker(
+                request,
+                work -> resources
+                        .liveSlots()
+                        .queueStep(estimatedNanos, request.priority.order(), isNewStep, work, sizer),
+                false);
+    }
+
     private void requestWorker(Request request, boolean allowsLargeOutput) {
         WorkerSlots slots = allowsLargeOutput ? resources.largeOutputSlots() : resources.liveSlots();
-        slots.acquire(allowsLargeOutput ? clock.monotonicNanos() : request.priority.order(), slot -> {
-            if (checkRequest(request, slot)) {
-                runOnWorker(request, slot::runOnWorker, allowsLargeOutput);
-            }
-        });
+        slots.acquire(
+                allowsLargeOutput ? clock.monotonicNanos() : request.priority.order(),
+                !request.step.isStarted(),
+                slot -> {
+                    if (checkRequest(request, slot)) {
+                        runOnWorker(request, slot::runOnWorker, allowsLargeOutput);
+                    }
+                });
     }
 
     /** Returns whether {@code request} is still valid. Otherwise it releases {@code slot}. */
     private boolean checkRequest(Request request, WorkerSlots.@Nullable Slot slot) {
         if (request.step.isAbandoned()) {
-            requests.remove(request.step);
+            removeRequest(request.step);
         } else if (request.equals(requests.get(request.step))) {
             return true;
         }
@@ -201,7 +249,7 @@ final class StepExecutor {
     }
 
     private Supplier<Result> beginChunk(Request request, boolean allowsLargeOutput) {
-        requests.remove(request.step);
+        removeRequest(request.step);
         Supplier<Optional<LaneStep.Chunk>> computation = request.step.beginChunk(allowsLargeOutput);
         return () -> {
             long startNanos = clock.monotonicNanos();
@@ -214,14 +262,16 @@ final class StepExecutor {
         Result result = step.isAbandoned() ? null : resolveOutcome(step, outcome);
         if (result != null && result.chunk().isEmpty()) {
             step.endChunk(step.getPosition());
-            requests.put(step, request);
+            putRequest(request);
             requestWorker(request, true);
         } else if (result != null) {
             getCost(request).recordStep(rowCount, result.durationNanos());
             step.getState().getProgram().getStage().costMeter().recordChunk(rowCount, result.durationNanos());
 
             LaneStep.Chunk chunk = result.chunk().orElseThrow();
+            long previousStateBytes = step.getState().getStateBytes();
             step.endChunk(chunk.boundary());
+            resources.memory().recordGrowth(step.getState().getStateBytes() - previousStateBytes);
             if (request.priority.isBacklog()) {
                 admission.recordProgress(step.getState());
             }

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.SpillMemory;
 import org.australis.dataflow.input.wire.EncodedRows;
@@ -63,13 +64,15 @@ final class BufferMemory {
     private final Pool backlogPool = new Pool();
     private final Clock clock;
     private final SpillMemory spillMemory;
-    private final long maxBytes;
+    private final long quotaBytes;
+    private final HeapBudget.Account account;
     private long pushedBytes;
     private long fetchedBytes;
 
     BufferMemory(Environment environment) {
         clock = environment.clock();
-        maxBytes = environment.capacities().heapBytes() / 12;
+        quotaBytes = environment.capacities().heapBytes() / 12;
+        account = environment.heap().openAccount(HeapBudget.Holder.INPUT);
         spillMemory = new SpillMemory(environment.capacities().heapBytes() / 2);
     }
 
@@ -83,7 +86,7 @@ final class BufferMemory {
 
     /** Returns a size such that the backlog's share holds over two fetches from each of {@code partitionCount} partitions. */
     long computeFetchBytes(int partitionCount) {
-        return Math.min(MAX_FETCH_BYTES, maxBytes / 4 / partitionCount);
+        return Math.min(MAX_FETCH_BYTES, computeMaxBytes() / 4 / partitionCount);
     }
 
     /** Accounts for a new block, which may displace older ones. */
@@ -97,6 +100,7 @@ final class BufferMemory {
         reserveBytes(block.getRows().estimateBufferedBytes());
         allocations.put(block, new Allocation(owner, clock.monotonicNanos()));
         (source == Source.BACKLOG_FETCH ? backlogPool : recentPool).addBlock(block);
+        account.setBytes(countBytes());
     }
 
     /** Accounts for a block that its owner has removed. */
@@ -107,6 +111,7 @@ final class BufferMemory {
         backlogPool.removeBlock(block);
         spilledBlocks.remove(block);
         block.releaseMemory(spillMemory);
+        account.setBytes(countBytes());
     }
 
     void evictExpiredBlocks() {
@@ -119,6 +124,10 @@ final class BufferMemory {
                 .forEach(this::evictBlock);
     }
 
+    private long computeMaxBytes() {
+        return Math.clamp(account.computeLimitBytes(), quotaBytes / 2, quotaBytes);
+    }
+
     private long countBytes() {
         return recentPool.byteCount + backlogPool.byteCount + countIndexBytes();
     }
@@ -129,6 +138,7 @@ final class BufferMemory {
     }
 
     private void reserveBytes(long byteCount) {
+        long maxBytes = computeMaxBytes();
         boolean hasFreedMemory = true;
         while (hasFreedMemory && recentPool.byteCount > maxBytes / 3) {
             hasFreedMemory = trySpillOldest(recentPool);

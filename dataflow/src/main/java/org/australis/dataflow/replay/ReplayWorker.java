@@ -3,6 +3,7 @@ package org.australis.dataflow.replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
@@ -43,7 +44,9 @@ final class ReplayWorker {
                 && (start.isRequired()
                         || jobs.isEmpty()
                         || reservedBytes + start.expectedBytes()
-                                <= endpoint.capacities().heapBytes() * 3 / 8);
+                                <= Math.min(
+                                        endpoint.capacities().heapBytes() * 3 / 8,
+                                        endpoint.heap().computeLimitBytes(HeapBudget.Holder.REPLAY_JOBS)));
     }
 
     private void releaseIdlePrograms() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.core.io.Futures;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.dataflow.input.committed.CommittedReader;
@@ -48,6 +49,7 @@ final class RunningJob {
     private final CommittedReader reader;
     private final Scheduler.Timer timer;
     private final long expectedBytes;
+    private final HeapBudget.Account account;
     private State state = State.PAUSED;
 
     /** Whether no step has ended since the last call of {@link #checkProgress}. */
@@ -73,6 +75,7 @@ final class RunningJob {
         outbox = new JobOutbox(session);
         stateStartNanos = endpoint.monotonicNanos();
         expectedBytes = start.expectedBytes();
+        account = endpoint.heap().openAccount(HeapBudget.Holder.REPLAY_JOBS);
         for (ReplayTask task : start.tasks()) {
             tasks.put(tasks.size(), new RunningTask(endpoint.environment().clock(), programs, task, input));
         }
@@ -100,6 +103,9 @@ final class RunningJob {
 
     void resumeJob() {
         outbox.sendMessages();
+        if (state == State.PAUSED) {
+            account.setBytes(countAllocatedBytes() + reader.countBufferedBytes());
+        }
         if (state == State.PAUSED && !tasks.isEmpty() && outbox.getQueuedBytes() < getHeapBytes() / 8) {
             setState(State.READING);
             Futures.addCallbacks(reader.readStep(), this::runStep, error -> {
@@ -117,6 +123,7 @@ final class RunningJob {
         setState(State.CLOSED);
         tasks.values().forEach(task -> task.cancelSlowStep(Long.MAX_VALUE));
         tasks.clear();
+        account.setBytes(0);
         timer.cancel();
         reader.close();
         session.close();
@@ -138,7 +145,12 @@ final class RunningJob {
         inputRowCount += rows.rowsBySource().stream()
                 .mapToLong(CommittedReader.SourceRows::rowCount)
                 .sum();
-        JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes());
+        JobStep step = new JobStep(
+                input,
+                rows,
+                Math.min(
+                        getHeapBytes() * 3 / 8 - countAllocatedBytes(),
+                        account.computeLimitBytes() - account.getHolderBytes()));
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
         List<WorkMeter.Step> work =
                 runningTasks.stream().map(task -> task.describeStep(step)).toList();

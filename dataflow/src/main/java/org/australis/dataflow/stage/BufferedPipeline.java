@@ -43,6 +43,10 @@ public final class BufferedPipeline {
         return pipeline == null ? 0 : measure.applyAsLong(pipeline);
     }
 
+    public long estimateInputBytes() {
+        return PortBatch.estimateTotalBytes(input);
+    }
+
     public void collectFootprint(List<StateFootprint> footprints) {
         if (pipeline != null) {
             footprints.add(pipeline.measureFootprint());

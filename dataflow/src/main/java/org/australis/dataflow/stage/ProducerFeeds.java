@@ -94,6 +94,7 @@ public final class ProducerFeeds {
                         directory + "/" + producers.size(),
                         Math.max(start, producerStart),
                         endpoint.capacities());
+                feed.limitMemory(endpoint.heap());
                 FeedReceiver receiver = new FeedReceiver(
                         endpoint,
                         new FeedId(queryId, input.index(), index, partition),

@@ -27,4 +27,13 @@ public record EncodedBucket(Bucket bucket, List<Segment> segments, long[] digest
         }
         return new EncodedBucket(bucket, segments, digests);
     }
+
+    /** Returns the size of the rows and of their encodings. */
+    public long estimateBytes() {
+        long byteCount = bucket.rows().estimateBytes();
+        for (Segment segment : segments) {
+            byteCount += segment.estimateBytes();
+        }
+        return byteCount;
+    }
 }

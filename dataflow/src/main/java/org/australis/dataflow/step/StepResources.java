@@ -1,6 +1,8 @@
 package org.australis.dataflow.step;
 
 import org.australis.core.io.Capacities;
+import org.australis.core.io.Environment;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 
 /** What the fragments of one node share to run their steps. */
@@ -13,13 +15,17 @@ public record StepResources(
     /** A step holds its input, a chunk of output and that chunk's encoding. */
     private static final long HEAP_BYTES_PER_SLOT = 64 << 20;
 
-    public StepResources(Scheduler scheduler, Capacities capacities) {
+    public StepResources(Environment environment) {
+        this(environment.scheduler(), environment.capacities(), environment.heap());
+    }
+
+    private StepResources(Scheduler scheduler, Capacities capacities, HeapBudget heap) {
         this(
-                new WorkerSlots(scheduler, WorkerSlots.Kind.LIVE, countSlots(scheduler, capacities)),
-                new WorkerSlots(scheduler, WorkerSlots.Kind.BACKGROUND, countSlots(scheduler, capacities)),
-                new WorkerSlots(scheduler, WorkerSlots.Kind.LARGE_OUTPUT, 1),
+                new WorkerSlots(scheduler, heap, WorkerSlots.Kind.LIVE, countSlots(scheduler, capacities)),
+                new WorkerSlots(scheduler, heap, WorkerSlots.Kind.BACKGROUND, countSlots(scheduler, capacities)),
+                new WorkerSlots(scheduler, heap, WorkerSlots.Kind.LARGE_OUTPUT, 1),
                 new WorkMeter(),
-                new LaneMemory(capacities.heapBytes()));
+                new LaneMemory(heap));
     }
 
     private static int countSlots(Scheduler scheduler, Capacities capacities) {

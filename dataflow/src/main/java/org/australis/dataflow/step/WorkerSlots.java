@@ -1,11 +1,16 @@
 package org.australis.dataflow.step;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.australis.core.io.Futures;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 
@@ -15,6 +20,8 @@ import org.australis.core.time.Timestamps;
  */
 public final class WorkerSlots {
     private static final long LIVE_SLICE_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final Comparator<Waiter> WAITER_ORDER =
+            Comparator.comparingLong(Waiter::order).thenComparingLong(Waiter::sequence);
 
     /** Which steps use the slots. */
     enum Kind {
@@ -61,19 +68,30 @@ public final class WorkerSlots {
         }
     }
 
-    private record Waiter(long order, long sequence, Consumer<Slot> user) {}
+    private record Waiter(long order, long sequence, boolean isNewStep, Consumer<Slot> user) {}
+
+    private record SizedResult<T>(T value, long byteCount) {}
 
     private final Scheduler scheduler;
+    private final HeapBudget.Account resultAccount;
+    private final HeapBudget.Account waitingAccount;
+    private final long heapBytes;
     private final Kind kind;
-    private final PriorityQueue<Waiter> waiters =
-            new PriorityQueue<>(Comparator.comparingLong(Waiter::order).thenComparingLong(Waiter::sequence));
+    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(WAITER_ORDER);
+
+    /** The new steps whose turn has come while {@link #isMemoryScarce}. */
+    private final List<Waiter> deferredWaiters = new ArrayList<>();
+
     private final int slotCount;
     private long queuedNanos;
     private int freeCount;
     private int runningCount;
     private long nextSequence;
 
-    WorkerSlots(Scheduler scheduler, Kind kind, int slotCount) {
+    WorkerSlots(Scheduler scheduler, HeapBudget heap, Kind kind, int slotCount) {
+        resultAccount = heap.openAccount(HeapBudget.Holder.STEPS);
+        waitingAccount = heap.openAccount(HeapBudget.Holder.STEPS);
+        heapBytes = heap.getHeapBytes();
         this.scheduler = scheduler;
         this.kind = kind;
         this.slotCount = slotCount;
@@ -88,25 +106,66 @@ public final class WorkerSlots {
         return estimatedNanos <= kind.sliceNanos && queuedNanos <= 2 * kind.sliceNanos * slotCount;
     }
 
-    /** Runs {@code work} without a slot, after the steps that are already queued. */
-    public <T> CompletableFuture<T> queueStep(long estimatedNanos, Supplier<T> work) {
+    /**
+     * Runs {@code work} without a slot, after the steps that are already queued. Workers can produce results faster than the event loop
+     * takes them, so beyond a sixteenth of the heap a step waits for a slot instead.
+     *
+     * @param sizer returns the heap that a result has added; it runs on the worker
+     */
+    public <T> CompletableFuture<T> queueStep(
+            long estimatedNanos, long order, boolean isNewStep, Supplier<T> work, ToLongFunction<T> sizer) {
         queuedNanos += estimatedNanos;
-        CompletableFuture<T> result = scheduler.queueOnWorker(work);
+        CompletableFuture<Optional<SizedResult<T>>> result = scheduler.queueOnWorker(() -> tryRunStep(work, sizer));
         Futures.addCallbacks(result, _ -> queuedNanos -= estimatedNanos, _ -> queuedNanos -= estimatedNanos);
-        return result;
+        return result.thenCompose(sized -> {
+            if (sized.isEmpty()) {
+                return runInSlot(order, isNewStep, work);
+            }
+            resultAccount.addBytes(-sized.get().byteCount());
+            return CompletableFuture.completedFuture(sized.get().value());
+        });
+    }
+
+    /**
+     * Counts the rows of a step that has begun and waits for its next chunk, or releases them if {@code byteCount} is negative. That wait
+     * must not depend on a new step.
+     */
+    public void addWaitingBytes(long byteCount) {
+        waitingAccount.addBytes(byteCount);
+        if (!deferredWaiters.isEmpty() && !isMemoryScarce()) {
+            waiters.addAll(deferredWaiters);
+            deferredWaiters.clear();
+            scheduler.execute(this::grantSlots);
+        }
+    }
+
+    /** Returns whether no step may begin until some of those that have begun have advanced. A burst reaches all queries at once. */
+    public boolean isMemoryScarce() {
+        long byteCount = waitingAccount.getBytes();
+        return byteCount > heapBytes / 16 && byteCount > waitingAccount.computeQuotaBytes(4);
     }
 
     /** Passes a slot to {@code user}, who must release it. Waiters are served in ascending {@code order}. */
-    public void acquire(long order, Consumer<Slot> user) {
-        waiters.add(new Waiter(order, nextSequence++, user));
+    public void acquire(long order, boolean isNewStep, Consumer<Slot> user) {
+        waiters.add(new Waiter(order, nextSequence++, isNewStep, user));
         grantSlots();
     }
 
     /** Runs {@code work} on a worker once it has {@link #acquire acquired} a slot. */
-    public <T> CompletableFuture<T> runInSlot(long order, Supplier<T> work) {
+    public <T> CompletableFuture<T> runInSlot(long order, boolean isNewStep, Supplier<T> work) {
         CompletableFuture<Slot> grant = new CompletableFuture<>();
-        acquire(order, grant::complete);
+        acquire(order, isNewStep, grant::complete);
         return grant.thenCompose(slot -> slot.runOnWorker(work));
+    }
+
+    private <T> Optional<SizedResult<T>> tryRunStep(Supplier<T> work, ToLongFunction<T> sizer) {
+        if (resultAccount.getBytes() > heapBytes / 16 || isMemoryScarce()) {
+            return Optional.empty();
+        }
+        T value = work.get();
+        long byteCount = sizer.applyAsLong(value);
+        resultAccount.addBytes(byteCount);
+        return Optional.of(new SizedResult<>(value, byteCount));
     }
 
     /** On a starved node every step outlasts its slice, and each running step holds its input. So the slice grows with their number. */
@@ -116,8 +175,13 @@ public final class WorkerSlots {
 
     private void grantSlots() {
         while (freeCount > 0 && !waiters.isEmpty()) {
-            freeCount--;
-            waiters.remove().user().accept(new Slot());
+            Waiter waiter = waiters.remove();
+            if (waiter.isNewStep() && isMemoryScarce()) {
+                deferredWaiters.add(waiter);
+            } else {
+                freeCount--;
+                waiter.user().accept(new Slot());
+            }
         }
     }
 }

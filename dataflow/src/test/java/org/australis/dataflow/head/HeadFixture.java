@@ -102,7 +102,7 @@ final class HeadFixture implements StageOutput {
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final Environment environment = world.addProcess("node", "region").start();
-    private final StepResources resources = new StepResources(environment.scheduler(), environment.capacities());
+    private final StepResources resources = new StepResources(environment);
     private final Feed feed;
     private final List<Segment> tentativeSegments = new ArrayList<>();
     private final InMemoryScanReader reader = new InMemoryScanReader();

@@ -1,9 +1,14 @@
 package org.australis.engine.join;
 
 import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,12 +24,16 @@ import org.australis.core.wire.WireWriter;
 import org.australis.engine.expression.ErrorCounter;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.stateless.StatelessOperator;
 
 /** Executes {@link PlanNode.ReferenceJoin}. The table is indexed once, as a chunk in which every row has the same time. */
 public final class ReferenceJoinOperator implements StatelessOperator {
     public static final int VALUE_INDEX_BYTES_PER_ROW = ValueIndex.BYTES_PER_ROW;
+
+    /** Beside its sorted copy of a row, an index holds a time, a hash, up to two bucket offsets and a match flag. */
+    public static final int INDEX_BYTES_PER_ROW = 24;
 
     private record IndexKey(List<Integer> tableKeys, int columnCount) {}
 
@@ -51,6 +60,35 @@ public final class ReferenceJoinOperator implements StatelessOperator {
                 LookupMatcher.Program.compile(node, node.type(), node.keys(), condition, node.limit());
         List<LookupSide.Part> table = tableRows.isEmpty() ? List.of() : List.of(findOrIndexTable(node, tableRows));
         return () -> new ReferenceJoinOperator(program, table);
+    }
+
+    /** Returns the distinct reference joins of {@code plan}. */
+    public static List<PlanNode.ReferenceJoin> listJoins(QueryPlan plan) {
+        List<PlanNode.ReferenceJoin> joins = new ArrayList<>();
+        if (plan.referenceTables().isEmpty()) {
+            return joins;
+        }
+        Deque<PlanNode> pendingNodes = new ArrayDeque<>();
+        plan.scans().forEach(scan -> pendingNodes.add(scan.root()));
+        plan.stages().forEach(stage -> pendingNodes.add(stage.root()));
+        Set<PlanNode> visitedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+        while (!pendingNodes.isEmpty()) {
+            PlanNode node = pendingNodes.remove();
+            if (visitedNodes.add(node)) {
+                if (node instanceof PlanNode.ReferenceJoin join) {
+                    joins.add(join);
+                }
+                pendingNodes.addAll(node.inputs());
+            }
+        }
+        return joins;
+    }
+
+    /** Returns the most memory that the node's indexes of {@code tableRows} take. */
+    public static long estimateIndexBytes(PlanNode.ReferenceJoin node, Batch tableRows) {
+        long rowBytes = INDEX_BYTES_PER_ROW
+                + (long) VALUE_INDEX_BYTES_PER_ROW * listValueIndexKeys(node).size();
+        return tableRows.estimateBytes() + rowBytes * tableRows.rowCount();
     }
 
     /** Returns a key for each sorted index that the node may add to the index of its join keys. Equal keys share one. */

@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
+import org.australis.core.io.HeapBudget;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
 import org.australis.protocol.source.MemberMessage;
@@ -37,7 +38,7 @@ final class BacklogQueue {
     private final CommitWindow window = new CommitWindow();
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Deque<QueuedSegment> segments = new ArrayDeque<>();
-    private long queuedBytes;
+    private final HeapBudget.Account account;
     /** {@link Primary#getLiveByteCount} at the last commit of backlog, which may be of an earlier term. */
     private long countedLiveBytes;
 
@@ -47,6 +48,7 @@ final class BacklogQueue {
     BacklogQueue(Environment environment, Member member, BiConsumer<Session, SourceMessage.Segment> admitter) {
         this.environment = environment;
         this.member = member;
+        account = environment.heap().openAccount(HeapBudget.Holder.INGEST_BACKLOG);
         this.admitter = admitter;
     }
 
@@ -67,18 +69,23 @@ final class BacklogQueue {
     void removeSession(Session session) {
         if (sessions.remove(session)) {
             segments.removeIf(segment -> segment.session().equals(session));
-            queuedBytes = segments.stream().mapToLong(QueuedSegment::byteCount).sum();
+            account.setBytes(
+                    segments.stream().mapToLong(QueuedSegment::byteCount).sum());
             announceCredit();
         }
     }
 
     void addSegment(Session session, SourceMessage.Segment message) {
-        if (queuedBytes >= MAX_QUEUED_BYTES) {
+        // A segment that the next task admits is never deferred for other partitions, since those may wait for a slow
+        // disk or link.
+        boolean mustWait = !segments.isEmpty() || getAvailableBytes() <= 0;
+        if (account.getBytes() >= MAX_QUEUED_BYTES
+                || (mustWait && account.getHolderBytes() >= MAX_QUEUED_BYTES && account.isHolderOverQuota(8))) {
             session.send(new MemberMessage.Receipt(message.id(), null, null)::write);
             return;
         }
         segments.add(new QueuedSegment(session, message, message.estimateMemoryBytes()));
-        queuedBytes += segments.getLast().byteCount();
+        account.addBytes(segments.getLast().byteCount());
         scheduleAdmission();
     }
 
@@ -93,6 +100,7 @@ final class BacklogQueue {
         sessions.forEach(Session::close);
         sessions.clear();
         segments.clear();
+        account.setBytes(0);
     }
 
     private void announceCredit() {
@@ -116,7 +124,7 @@ final class BacklogQueue {
         long byteCount = 0;
         while (byteCount < maxBytes && !segments.isEmpty()) {
             QueuedSegment segment = segments.removeFirst();
-            queuedBytes -= segment.byteCount();
+            account.addBytes(-segment.byteCount());
             byteCount += segment.byteCount();
             admitSegment(segment);
         }

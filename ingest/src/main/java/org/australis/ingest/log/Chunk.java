@@ -34,6 +34,9 @@ public final class Chunk {
 
     private static final int TRAILER_BYTES = RecordFile.RECORD_OVERHEAD_BYTES + 1 + 2 * Long.BYTES;
 
+    /** An entry, its position, and its stream set without the bits. */
+    static final int INDEX_BYTES_PER_ENTRY = 128;
+
     private final Storage storage;
     private final String path;
     private final long firstIndex;
@@ -220,6 +223,11 @@ public final class Chunk {
 
     private long getByteCount() {
         return load().size();
+    }
+
+    /** Returns the heap size of the loaded index. It lacks the stream sets of a sealed chunk that has never been loaded. */
+    long estimateIndexBytes() {
+        return INDEX_BYTES_PER_ENTRY * (getEndIndex() - firstIndex) + computeStreamSetBytes();
     }
 
     /** Returns the heap size of the stream sets of the loaded entries. */

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.SyncedRange;
@@ -61,7 +62,11 @@ public final class EntryLog {
     private final GroupSync groupSync;
     private final @Nullable SyncedRange syncedRange;
     private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
-    private final LoadedChunks loadedChunks = new LoadedChunks();
+    private final LoadedChunks loadedChunks;
+
+    /** The index of the active chunk, as of the last append. */
+    private final HeapBudget.Account activeIndexAccount;
+
     private Chunk activeChunk;
     private Chunk contiguousChunk;
     private List<LogGap> gaps = List.of();
@@ -88,6 +93,8 @@ public final class EntryLog {
         this.storage = environment.storage();
 
         this.maxChunkBytes = maxChunkBytes;
+        loadedChunks = new LoadedChunks(environment.heap());
+        activeIndexAccount = environment.heap().openAccount(HeapBudget.Holder.INGEST_BUFFERS);
         scheduler = environment.scheduler();
         groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk, this::raiseSyncedRange);
         directory = new ChunkDirectory(storage, path, groupSync::trackSync);
@@ -136,6 +143,7 @@ public final class EntryLog {
             }
         } catch (UncheckedIOException exception) {
             storedChunks.forEach(Chunk::unload);
+            loadedChunks.clear();
             throw exception;
         }
         contiguousChunk = activeChunk;
@@ -248,6 +256,8 @@ public final class EntryLog {
                     activeChunk.computeRowsEnd(),
                     activeChunk.getTerms().lastId());
         }
+        activeIndexAccount.setBytes(
+                Chunk.INDEX_BYTES_PER_ENTRY * (activeChunk.getEndIndex() - activeChunk.getFirstIndex()));
     }
 
     /**
@@ -552,6 +562,8 @@ public final class EntryLog {
     public void close() {
         groupSync.close();
         chunks.values().forEach(Chunk::unload);
+        loadedChunks.clear();
+        activeIndexAccount.setBytes(0);
     }
 
     /** Returns the time before which rows are unreadable once a sealed chunk is trimmed. A salvaged successor may state a later one. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
+import org.australis.core.io.HeapBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,24 +19,44 @@ final class LoadedChunks {
     /** An entry's stream set has a bit for each stream before its last, so an index may take up to 32 MiB. */
     private static final long MAX_STREAM_SET_BYTES = 32 << 20;
 
+    /** The loaded indexes of a node may hold this fraction of its heap. Beyond it, each log keeps only the one in use. */
+    private static final int QUOTA_DIVISOR = 8;
+
     private final LinkedHashSet<Chunk> chunks = new LinkedHashSet<>();
+    private final HeapBudget.Account account;
+
+    LoadedChunks(HeapBudget heap) {
+        account = heap.openAccount(HeapBudget.Holder.INGEST_INDEXES);
+    }
 
     void recordUse(Chunk chunk) {
         boolean wasLoaded = chunks.contains(chunk);
         chunks.addLast(chunk);
-        while (!wasLoaded
-                && (chunks.size() > MAX_CHUNK_COUNT
-                        || chunks.stream()
-                                        .limit(chunks.size() - 1L)
-                                        .mapToLong(Chunk::computeStreamSetBytes)
-                                        .sum()
-                                > MAX_STREAM_SET_BYTES)) {
+        if (wasLoaded) {
+            return;
+        }
+        updateAccount();
+        while (chunks.size() > MAX_CHUNK_COUNT
+                || (chunks.size() > 1 && account.isHolderOverQuota(QUOTA_DIVISOR))
+                || chunks.stream()
+                                .limit(chunks.size() - 1L)
+                                .mapToLong(Chunk::computeStreamSetBytes)
+                                .sum()
+                        > MAX_STREAM_SET_BYTES) {
             chunks.removeFirst().unload();
+            updateAccount();
         }
     }
 
     void remove(Chunk chunk) {
         chunks.remove(chunk);
+        updateAccount();
+    }
+
+    /** Forgets all chunks, which the caller unloads. */
+    void clear() {
+        chunks.clear();
+        updateAccount();
     }
 
     /**
@@ -62,5 +83,9 @@ final class LoadedChunks {
             LOG.warn("Cannot load the index of {}: {}", chunk.getPath(), exception.getMessage());
             return false;
         }
+    }
+
+    private void updateAccount() {
+        account.setBytes(chunks.stream().mapToLong(Chunk::estimateIndexBytes).sum());
     }
 }

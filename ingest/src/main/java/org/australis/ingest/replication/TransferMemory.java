@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import org.australis.core.io.Capacities;
+import org.australis.core.io.HeapBudget;
 
 /** The memory of all {@link BacklogTransfer}s of one node, as a primary and as a backup. A split ends for all partitions at once. */
 public final class TransferMemory {
@@ -21,10 +22,11 @@ public final class TransferMemory {
     private final SequencedSet<Share> waitingShares = new LinkedHashSet<>();
 
     private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
-    private long totalUnsentBytes;
+    private final HeapBudget.Account unsentAccount;
     private long inboxBytes;
 
-    public TransferMemory(Capacities capacities) {
+    public TransferMemory(Capacities capacities, HeapBudget heap) {
+        unsentAccount = heap.openAccount(HeapBudget.Holder.INGEST_BUFFERS);
         this.capacities = capacities;
         maxUnsentBytes = Math.max(capacities.heapBytes() / 16, 2L * capacities.creditBytes());
     }
@@ -57,7 +59,7 @@ public final class TransferMemory {
     }
 
     private void notifyNextShare() {
-        if (!waitingShares.isEmpty() && totalUnsentBytes < maxUnsentBytes) {
+        if (!waitingShares.isEmpty() && unsentAccount.getBytes() < maxUnsentBytes) {
             waitingShares.getFirst().turnListener.run();
         }
     }
@@ -91,7 +93,7 @@ public final class TransferMemory {
                     && unsentBytes
                             < Math.min(2L * capacities.creditBytes(), Math.ceilDiv(maxUnsentBytes, shares.size()));
             if (isRequested
-                    && (totalUnsentBytes >= maxUnsentBytes
+                    && (unsentAccount.getBytes() >= maxUnsentBytes
                             || (!waitingShares.isEmpty()
                                     && !waitingShares.getFirst().equals(this)))) {
                 waitingShares.add(this);
@@ -110,13 +112,13 @@ public final class TransferMemory {
                     ? new byte[Math.max(byteCount, pooledBytes)]
                     : freeBuffers.pop();
             unsentBytes += buffer.length;
-            totalUnsentBytes += buffer.length;
+            unsentAccount.addBytes(buffer.length);
             return buffer;
         }
 
         void releaseBuffer(byte[] buffer) {
             unsentBytes -= buffer.length;
-            totalUnsentBytes -= buffer.length;
+            unsentAccount.addBytes(-buffer.length);
             if (buffer.length == EntryBlock.getBufferBytes(capacities)) {
                 freeBuffers.push(buffer);
             }
@@ -125,7 +127,7 @@ public final class TransferMemory {
 
         /** A worker may still fill its buffers, so they are not reused. */
         void close() {
-            totalUnsentBytes -= unsentBytes;
+            unsentAccount.addBytes(-unsentBytes);
             unsentBytes = 0;
             shares.remove(this);
             waitingShares.remove(this);

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.australis.core.batch.BatchRanges;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 
 /** The most recently used batches, up to a total size. Idle ones expire, so that few survive a young collection. */
@@ -15,6 +16,9 @@ final class BatchCache<K> {
     /** What a cache may retain while nothing is loaded. A node can have thousands of idle partitions. */
     private static final long MAX_IDLE_BYTES = 64 << 10;
 
+    /** The caches of a node may hold this fraction of its heap. */
+    private static final int QUOTA_DIVISOR = 8;
+
     private record Entry(BatchRanges batch, long lastUseNanos) {}
 
     private final LinkedHashMap<K, Entry> batches = new LinkedHashMap<>(16, 0.75f, true);
@@ -22,12 +26,13 @@ final class BatchCache<K> {
     private final Scheduler scheduler;
     private final long maxBytes;
     private final long idleTimeoutNanos;
-    private long byteCount;
+    private final HeapBudget.Account account;
     private boolean isExpiryScheduled;
 
     BatchCache(Environment environment, long maxBytes, long idleTimeoutNanos) {
         clock = environment.clock();
         scheduler = environment.scheduler();
+        account = environment.heap().openAccount(HeapBudget.Holder.INGEST_ROWS);
         this.maxBytes = maxBytes;
         this.idleTimeoutNanos = idleTimeoutNanos;
     }
@@ -38,16 +43,22 @@ final class BatchCache<K> {
         BatchRanges batch = cached == null ? loader.get() : cached.batch();
         batches.put(key, new Entry(batch, now));
         if (cached == null) {
-            byteCount += computeWeight(batch);
-            // The newest batch stays whatever its size, since the next call probably needs it too.
-            evictBatches(1);
+            account.addBytes(computeWeight(batch));
+            // The newest batch stays whatever its size, since the next call probably needs it too. Only one cache may
+            // exceed the quota so.
+            evictBatches(
+                    account.getHolderBytes() - account.getBytes() > account.computeQuotaBytes(QUOTA_DIVISOR) ? 0 : 1);
             scheduleExpiry();
         }
         return batch;
     }
 
     private void scheduleExpiry() {
-        if (!isExpiryScheduled && byteCount - ENTRY_OVERHEAD_BYTES * batches.size() > MAX_IDLE_BYTES) {
+        // Idle caches must leave half of the quota to active ones.
+        long maxIdleBytes = account.isHolderOverQuota(2 * QUOTA_DIVISOR)
+                ? 0
+                : MAX_IDLE_BYTES + ENTRY_OVERHEAD_BYTES * batches.size();
+        if (!isExpiryScheduled && account.getBytes() > maxIdleBytes) {
             isExpiryScheduled = true;
             scheduler.schedule(idleTimeoutNanos, () -> {
                 isExpiryScheduled = false;
@@ -60,16 +71,17 @@ final class BatchCache<K> {
     private void evictBatches(int minBatchCount) {
         long now = clock.monotonicNanos();
         while (batches.size() > minBatchCount
-                && (byteCount > maxBytes
+                && (account.getBytes() > maxBytes
+                        || account.isHolderOverQuota(QUOTA_DIVISOR)
                         || now - batches.firstEntry().getValue().lastUseNanos() > idleTimeoutNanos)) {
-            byteCount -= computeWeight(batches.pollFirstEntry().getValue().batch());
+            account.addBytes(-computeWeight(batches.pollFirstEntry().getValue().batch()));
         }
     }
 
     void removeIf(Predicate<K> condition) {
         batches.entrySet().removeIf(entry -> {
             boolean matches = condition.test(entry.getKey());
-            byteCount -= matches ? computeWeight(entry.getValue().batch()) : 0;
+            account.addBytes(matches ? -computeWeight(entry.getValue().batch()) : 0);
             return matches;
         });
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
@@ -18,28 +19,36 @@ final class OfferBuffer {
     /** Also limits the number of offers, which each read passes over. */
     private static final long OFFER_OVERHEAD_BYTES = 1024;
 
+    /** The buffers of a node may hold this fraction of its heap, and the newest offer of one of them. */
+    private static final int QUOTA_DIVISOR = 12;
+
     private final OfferLog overflow;
     private final long maxBytes;
     private final SequencedMap<LogEntry.Segment, SegmentRows> offers = new LinkedHashMap<>();
-    private long byteCount;
+    private final HeapBudget.Account account;
 
     /** No offer begins before it, so an older entry of a backlog needs no search. */
     private long minFrom;
 
-    OfferBuffer(OfferLog overflow, long maxBytes) {
+    OfferBuffer(OfferLog overflow, HeapBudget heap, long maxBytes) {
+        account = heap.openAccount(HeapBudget.Holder.INGEST_OFFERS);
         this.overflow = overflow;
         this.maxBytes = maxBytes;
     }
 
     /** Adds an offer. If the buffer has reached {@code maxBytes}, its oldest offers move to the overflow first. */
     void add(SegmentRows offer) {
-        while (byteCount >= maxBytes) {
+        while (account.getBytes() >= maxBytes || (!offers.isEmpty() && account.isHolderOverQuota(QUOTA_DIVISOR))) {
             spillOffer(offers.firstEntry().getValue());
+        }
+        if (account.isHolderOverQuota(QUOTA_DIVISOR)) {
+            writeOffer(offer);
+            return;
         }
         minFrom = Math.min(
                 offers.isEmpty() ? Timestamps.END : minFrom, offer.segment().from());
         offers.put(offer.segment(), offer);
-        byteCount += computeWeight(offer);
+        account.addBytes(computeWeight(offer));
     }
 
     /** Returns the decoded rows of an offer that has the same bytes as {@code entry}, or null. */
@@ -78,17 +87,21 @@ final class OfferBuffer {
 
     void clear() {
         offers.clear();
-        byteCount = 0;
+        account.setBytes(0);
     }
 
     private void spillOffer(SegmentRows offer) {
-        overflow.add(offer.segment(), offer.encoded(), offer.rows().findDecodedBatch());
+        writeOffer(offer);
         removeOffer(offer.segment());
+    }
+
+    private void writeOffer(SegmentRows offer) {
+        overflow.add(offer.segment(), offer.encoded(), offer.rows().findDecodedBatch());
     }
 
     private boolean removeOffer(LogEntry.Segment segment) {
         SegmentRows offer = offers.remove(segment);
-        byteCount -= offer == null ? 0 : computeWeight(offer);
+        account.addBytes(offer == null ? 0 : -computeWeight(offer));
         return offer != null;
     }
 

@@ -41,6 +41,10 @@ final class OfferLog {
         return firstIndex > rows.getLog().getLastIndex();
     }
 
+    void close() {
+        rows.close();
+    }
+
     EntryLog getLog() {
         return rows.getLog();
     }

@@ -87,10 +87,11 @@ public final class PartitionStore {
             logged = replayUncommittedEntries();
             offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
         } catch (AustralisException | UncheckedIOException exception) {
-            log.close();
+            rows.close();
             throw exception;
         }
-        bufferedOffers = new OfferBuffer(offers, environment.capacities().creditBytes());
+        bufferedOffers = new OfferBuffer(
+                offers, environment.heap(), environment.capacities().creditBytes());
         unrepairedFiles = new UnrepairedFiles(environment.storage(), directory);
         view = new MemberView(this, environment);
         view.rebuild();
@@ -323,8 +324,9 @@ public final class PartitionStore {
         view.discardObservers();
         checkpoints.close();
         trimmedDigests.close();
-        log.close();
-        offers.getLog().close();
+        bufferedOffers.clear();
+        rows.close();
+        offers.close();
     }
 
     void readRows(StreamSpan span, SpanCollector collector) {

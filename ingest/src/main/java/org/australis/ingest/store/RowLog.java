@@ -43,6 +43,11 @@ final class RowLog {
         batchesByIndex.removeIf(cachedIndex -> cachedIndex > index);
     }
 
+    void close() {
+        batchesByIndex.removeIf(_ -> true);
+        log.close();
+    }
+
     BatchRanges readRows(long index) {
         return batchesByIndex.getOrLoad(index, () -> log.readEntry(index).decodeRows());
     }

@@ -9,13 +9,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.australis.core.io.Capacities;
+import org.australis.core.io.HeapBudget;
 import org.junit.jupiter.api.Test;
 
 class TransferMemoryTest {
     private static final int MEBIBYTE = 1 << 20;
 
     private final TransferMemory memory = new TransferMemory(
-            new Capacities(16_384, 4 * MEBIBYTE, 64 << 10, 32 * MEBIBYTE, 96 * MEBIBYTE, 256 * MEBIBYTE));
+            new Capacities(16_384, 4 * MEBIBYTE, 64 << 10, 32 * MEBIBYTE, 96 * MEBIBYTE, 256 * MEBIBYTE),
+            new HeapBudget(256 * MEBIBYTE));
 
     @Test
     void largeBlocksOfManyPartitionsShareOneLimitAndTakeTurns() {

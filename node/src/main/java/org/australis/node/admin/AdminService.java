@@ -60,7 +60,7 @@ public final class AdminService {
 
     private static final int REQUEST_OVERHEAD_BYTES = 16 << 10;
 
-    private final MemoryBudget budget = MemoryBudget.createHeapShare("the scripts and reference tables", 8);
+    private final MemoryBudget budget;
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
@@ -74,6 +74,7 @@ public final class AdminService {
             StreamAdministration streams,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
+        this.budget = MemoryBudget.createHeapShare("the scripts and reference tables", endpoint.heap(), 8);
         this.catalog = catalog;
         this.scripts = new RecentScripts(endpoint.scheduler());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.io.HeapBudget;
 import org.australis.transport.MemoryBudget;
 
 /** Bounds the memory of concurrent requests that each list every stream and query. */
@@ -16,8 +17,8 @@ final class ListingAdmission {
     private final MemoryBudget budget;
     private final Catalog catalog;
 
-    ListingAdmission(Catalog catalog, String subject) {
-        budget = MemoryBudget.createHeapShare(subject, 8);
+    ListingAdmission(Catalog catalog, HeapBudget heap, String subject) {
+        budget = MemoryBudget.createHeapShare(subject, heap, 8);
         this.catalog = catalog;
     }
 

@@ -1,10 +1,7 @@
 package org.australis.node.admin;
 
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.australis.catalog.CatalogSnapshot;
@@ -29,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceMemory {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-    /** Beside its sorted copy of a row, an index holds a time, a hash, up to two bucket offsets and a match flag. */
-    private static final int INDEX_BYTES_PER_ROW = 24;
-
     /** The joins that agree in these share one index on a node. One with a {@code valueKey} orders the rows of the one without. */
     private record Index(
             String table,
@@ -55,50 +49,48 @@ final class ReferenceMemory {
         Set<Index> indexes = new HashSet<>();
         snapshot.list(QueryEntry.KIND).forEach(query -> indexes.addAll(findIndexes(query.plan())));
         if (indexes.addAll(addedIndexes)) {
-            List<String> tables = indexes.stream()
-                    .filter(index -> index.valueKey() == null)
-                    .map(Index::table)
-                    .toList();
-            List<String> valueIndexTables = indexes.stream()
-                    .filter(index -> index.valueKey() != null)
-                    .map(Index::table)
-                    .toList();
             requireSize(
-                    tables.stream()
-                            .distinct()
-                            .mapToLong(table -> estimateTableBytes(
-                                    snapshot.get(TableEntry.KIND, table)
-                                            .definition()
-                                            .schema(),
-                                    snapshot.get(ReferenceTableEntry.KIND, table)
-                                            .batch(),
-                                    Collections.frequency(tables, table),
-                                    Collections.frequency(valueIndexTables, table)))
-                            .sum(),
+                    estimateIndexBytes(indexes, snapshot),
                     "the reference tables of all queries that are not purged, with an index for each set of join keys,");
         }
     }
 
+    /** Returns the size of the reference tables and indexes that {@code plans} need together. */
+    static long estimateBytes(List<QueryPlan> plans, CatalogSnapshot snapshot) {
+        Set<Index> indexes = new HashSet<>();
+        plans.forEach(plan -> indexes.addAll(findIndexes(plan)));
+        // A dropped query can outlast its table.
+        indexes.removeIf(index -> snapshot.find(ReferenceTableEntry.KIND, index.table()) == null
+                || snapshot.find(TableEntry.KIND, index.table()) == null);
+        return estimateIndexBytes(indexes, snapshot);
+    }
+
+    private static long estimateIndexBytes(Set<Index> indexes, CatalogSnapshot snapshot) {
+        List<String> tables = indexes.stream()
+                .filter(index -> index.valueKey() == null)
+                .map(Index::table)
+                .toList();
+        List<String> valueIndexTables = indexes.stream()
+                .filter(index -> index.valueKey() != null)
+                .map(Index::table)
+                .toList();
+        return tables.stream()
+                .distinct()
+                .mapToLong(table -> estimateTableBytes(
+                        snapshot.get(TableEntry.KIND, table).definition().schema(),
+                        snapshot.get(ReferenceTableEntry.KIND, table).batch(),
+                        Collections.frequency(tables, table),
+                        Collections.frequency(valueIndexTables, table)))
+                .sum();
+    }
+
     private static Set<Index> findIndexes(QueryPlan plan) {
         Set<Index> indexes = new HashSet<>();
-        if (plan.referenceTables().isEmpty()) {
-            return indexes;
-        }
-        Deque<PlanNode> pendingNodes = new ArrayDeque<>();
-        plan.scans().forEach(scan -> pendingNodes.add(scan.root()));
-        plan.stages().forEach(stage -> pendingNodes.add(stage.root()));
-        Set<PlanNode> visitedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
-        while (!pendingNodes.isEmpty()) {
-            PlanNode node = pendingNodes.remove();
-            if (node instanceof PlanNode.ReferenceJoin join) {
-                int columnCount = join.tableSchema().size();
-                indexes.add(new Index(join.table(), join.tableKeys(), columnCount, null));
-                ReferenceJoinOperator.listValueIndexKeys(join)
-                        .forEach(key -> indexes.add(new Index(join.table(), join.tableKeys(), columnCount, key)));
-            }
-            if (visitedNodes.add(node)) {
-                pendingNodes.addAll(node.inputs());
-            }
+        for (PlanNode.ReferenceJoin join : ReferenceJoinOperator.listJoins(plan)) {
+            int columnCount = join.tableSchema().size();
+            indexes.add(new Index(join.table(), join.tableKeys(), columnCount, null));
+            ReferenceJoinOperator.listValueIndexKeys(join)
+                    .forEach(key -> indexes.add(new Index(join.table(), join.tableKeys(), columnCount, key)));
         }
         return indexes;
     }
@@ -113,7 +105,7 @@ final class ReferenceMemory {
             textBytes = type == PhysicalType.BYTES ? encodedRows.length : textBytes;
         }
         return (rowCount * rowBytes + textBytes) * (1 + indexCount)
-                + rowCount * INDEX_BYTES_PER_ROW * indexCount
+                + rowCount * ReferenceJoinOperator.INDEX_BYTES_PER_ROW * indexCount
                 + rowCount * ReferenceJoinOperator.VALUE_INDEX_BYTES_PER_ROW * valueIndexCount;
     }
 

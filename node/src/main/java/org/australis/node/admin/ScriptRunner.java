@@ -49,7 +49,7 @@ final class ScriptRunner {
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
-        this.listingAdmission = new ListingAdmission(catalog, "the scripts with SHOW");
+        this.listingAdmission = new ListingAdmission(catalog, endpoint.heap(), "the scripts with SHOW");
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, purges, streams, statusFetcher);
         this.streams = streams;

@@ -96,7 +96,7 @@ public final class StatusService {
                 .register(
                         GET_NODE_REPORT,
                         request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
-        ListingAdmission admission = new ListingAdmission(catalog, "the status requests");
+        ListingAdmission admission = new ListingAdmission(catalog, endpoint.heap(), "the status requests");
         endpoint.rpc().register(AdminMethods.GET_STATUS, request -> admission.runRequest(() -> getStatus(request)));
     }
 

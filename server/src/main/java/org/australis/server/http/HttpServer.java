@@ -13,8 +13,8 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.australis.core.io.HeapBudget;
 import org.australis.runtime.ConnectionLimiter;
 import org.australis.runtime.ListenAddresses;
 import org.australis.runtime.NettyTransports;
@@ -38,8 +38,8 @@ public final class HttpServer implements AutoCloseable {
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NettyTransports.createIoHandlerFactory());
-    private final Semaphore bodyBudget = new Semaphore(MAX_TOTAL_BODY_BYTES);
-    private final MemoryBudget memoryBudget = MemoryBudget.createHeapShare("the parsed requests and the responses", 6);
+    private final MemoryBudget bodyBudget;
+    private final MemoryBudget memoryBudget;
     /** Between {@link #MAX_CONNECTION_COUNT} and this limit, a connection gets 503. */
     private final ConnectionLimiter limiter = new ConnectionLimiter(2 * MAX_CONNECTION_COUNT);
 
@@ -47,7 +47,10 @@ public final class HttpServer implements AutoCloseable {
     private final RequestAuthorizer authorizer;
     private final HttpHandler handler;
 
-    private HttpServer(@Nullable TlsContext tls, Authenticator authenticator, HttpHandler handler) {
+    private HttpServer(@Nullable TlsContext tls, Authenticator authenticator, HeapBudget heap, HttpHandler handler) {
+        bodyBudget =
+                new MemoryBudget("the bodies of the requests", MAX_TOTAL_BODY_BYTES, heap, HeapBudget.Holder.REQUESTS);
+        memoryBudget = MemoryBudget.createHeapShare("the parsed requests and the responses", heap, 6);
         this.tls = tls;
         this.handler = handler;
         authorizer = new RequestAuthorizer(authenticator, handler, group);
@@ -55,8 +58,12 @@ public final class HttpServer implements AutoCloseable {
 
     /** Binds the address. {@code tls} is null for plain HTTP. */
     public static HttpServer start(
-            InetSocketAddress address, @Nullable TlsContext tls, Authenticator authenticator, HttpHandler handler) {
-        HttpServer server = new HttpServer(tls, authenticator, handler);
+            InetSocketAddress address,
+            @Nullable TlsContext tls,
+            Authenticator authenticator,
+            HeapBudget heap,
+            HttpHandler handler) {
+        HttpServer server = new HttpServer(tls, authenticator, heap, handler);
         ChannelFuture binding = new ServerBootstrap()
                 .group(server.group)
                 .channel(NettyTransports.getServerSocketChannelClass())

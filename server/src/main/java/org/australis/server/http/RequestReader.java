@@ -24,7 +24,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -48,12 +47,13 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private static final long DRAIN_SECONDS = 5;
 
     private final RequestAuthorizer authorizer;
-    private final Semaphore bodyBudget;
+    private final MemoryBudget bodyBudget;
     private final MemoryBudget memoryBudget;
     private final BooleanSupplier hasTooManyConnections;
     private final Consumer<HttpExchange> handler;
     private @Nullable HttpRequest request;
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private MemoryBudget.Reservation bodyReservation;
     private Principal principal = Principal.ANONYMOUS;
     private boolean refused;
     private boolean isInputClosed;
@@ -62,12 +62,13 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     RequestReader(
             RequestAuthorizer authorizer,
-            Semaphore bodyBudget,
+            MemoryBudget bodyBudget,
             MemoryBudget memoryBudget,
             BooleanSupplier hasTooManyConnections,
             Consumer<HttpExchange> handler) {
         this.authorizer = authorizer;
         this.bodyBudget = bodyBudget;
+        bodyReservation = bodyBudget.reserveBytes(0);
         this.memoryBudget = memoryBudget;
         this.hasTooManyConnections = hasTooManyConnections;
         this.handler = handler;
@@ -166,12 +167,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private void appendBody(HttpContent content) {
         int byteCount = content.content().readableBytes();
         requireBodySize((long) body.size() + byteCount);
-        if (!bodyBudget.tryAcquire(byteCount)) {
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE,
-                    "the requests in progress exceed " + HttpServer.MAX_TOTAL_BODY_BYTES
-                            + " bytes; send this one again");
-        }
+        bodyReservation.resize((long) body.size() + byteCount);
         body.writeBytes(ByteBufUtil.getBytes(content.content()));
     }
 
@@ -184,9 +180,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void dispatchRequest(Channel channel) {
-        int bodyBytes = body.size();
         HttpExchange exchange = new HttpExchange(
                 channel, Objects.requireNonNull(request), principal, body.toByteArray(), memoryBudget.reserveBytes(0));
+        MemoryBudget.Reservation servedBody = bodyReservation;
+        bodyReservation = bodyBudget.reserveBytes(0);
         body = new ByteArrayOutputStream();
         request = null;
         channel.config().setAutoRead(false);
@@ -195,7 +192,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
             try {
                 isReusable = exchange.serve(handler);
             } finally {
-                bodyBudget.release(bodyBytes);
+                servedBody.close();
                 channel.eventLoop().execute(isReusable ? () -> resumeReading(channel) : channel::close);
             }
         });
@@ -216,7 +213,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void discardBody() {
-        bodyBudget.release(body.size());
+        bodyReservation.close();
         body = new ByteArrayOutputStream();
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.australis.core.AustralisException;
+import org.australis.core.io.HeapBudget;
 import org.australis.protocol.security.Permission;
 import org.australis.protocol.security.Principal;
 import org.australis.runtime.security.TlsContext;
@@ -38,8 +39,7 @@ public final class PostgresServer {
     private final @Nullable TlsContext tls;
     private final Authenticator authenticator;
     private final SecureRandom random = new SecureRandom();
-    private final MemoryBudget budget =
-            MemoryBudget.createHeapShare("the PostgreSQL messages and prepared statements", 8);
+    private final MemoryBudget budget;
     private final Semaphore sessionPermits = new Semaphore(MAX_SESSION_COUNT);
     /** The key is the process id and the secret that a cancellation request has. */
     private final Map<Long, PostgresSession> sessionsByKey = new ConcurrentHashMap<>();
@@ -47,6 +47,12 @@ public final class PostgresServer {
     public PostgresServer(LocalNode node, @Nullable TlsContext tls) {
         this.node = node;
         this.tls = tls;
+        HeapBudget heap = node.endpoint().heap();
+        budget = new MemoryBudget(
+                "the PostgreSQL messages and prepared statements",
+                heap.getHeapBytes() / 8,
+                heap,
+                HeapBudget.Holder.SELECTS);
         authenticator = node.endpoint().authenticator();
         authenticator.addRevocationListener(() -> sessionsByKey.values().forEach(this::closeIfRevoked));
     }

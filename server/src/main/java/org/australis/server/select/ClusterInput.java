@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class ClusterInput implements SelectInput, AutoCloseable {
     private static final long RECORD_SLICE_BYTES = 256 << 10;
 
+    /** The last slices of the input, and what the operators have derived from them. */
+    private static final int SLICE_COPY_COUNT = 2;
+
     private final ProcessEnvironment process;
     private final StoredData storedData;
     private final StoredData.CatalogRead catalogRead;
@@ -181,9 +184,20 @@ final class ClusterInput implements SelectInput, AutoCloseable {
         return reader;
     }
 
-    /** Makes the readers discard their buffers. Returns the size of their last slices. */
-    long suspendReaders() {
-        return openReaders.stream().mapToLong(SuspendableReader::suspendReading).sum();
+    /** Makes the readers discard their buffers. */
+    void suspendReaders() {
+        openReaders.forEach(SuspendableReader::suspendReading);
+    }
+
+    /** Returns the memory that {@link #suspendReaders} does not free. */
+    long countRetainedBytes() {
+        return SLICE_COPY_COUNT
+                        * openReaders.stream()
+                                .mapToLong(SuspendableReader::getSliceBytes)
+                                .sum()
+                + referenceTables.values().stream()
+                        .mapToLong(Batch::estimateBytes)
+                        .sum();
     }
 
     @Override

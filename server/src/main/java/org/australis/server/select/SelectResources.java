@@ -4,6 +4,7 @@ import java.util.function.LongSupplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.DividedBatchCodec;
+import org.australis.core.io.HeapBudget;
 import org.australis.transport.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
@@ -15,22 +16,24 @@ final class SelectResources {
     private static final long SLOT_TIMEOUT_SECONDS = 300;
     /** What one reading SELECT may count on, for its buffered input and the steps of its operators. */
     private static final long HEAP_BYTES_PER_SLOT = 128 << 20;
-    /** The last slices of the input, and what the operators have derived from them. */
-    private static final int SLICE_COPY_COUNT = 2;
 
     private final long quotaBytes;
     private final long constantQuotaBytes;
     private final MemoryBudget budget;
+    private final MemoryBudget stepBudget;
     private final MemoryBudget suspendedBudget;
     private final SlotQueue readSlots;
     /** Small statements that read no stored rows take turns at each step, and so never wait for a long one. */
     private final SlotQueue constantSlots = new SlotQueue(1);
 
-    SelectResources(long heapBytes, int maxStatementCount) {
+    SelectResources(HeapBudget heap, int maxStatementCount) {
+        long heapBytes = heap.getHeapBytes();
         quotaBytes = Math.min(heapBytes / 8, 1L << 30);
         constantQuotaBytes = quotaBytes / maxStatementCount;
-        budget = new MemoryBudget("the SELECTs", heapBytes / 6);
-        suspendedBudget = new MemoryBudget("the SELECTs whose clients do not read, and that are", heapBytes / 16);
+        budget = new MemoryBudget("the SELECTs", heapBytes / 6, heap, HeapBudget.Holder.SELECTS);
+        stepBudget = new MemoryBudget("the steps of the SELECTs", heapBytes, heap, HeapBudget.Holder.SELECTS);
+        suspendedBudget = new MemoryBudget(
+                "the SELECTs whose clients do not read, and that are", heapBytes / 16, heap, HeapBudget.Holder.SELECTS);
         readSlots = new SlotQueue(Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 2, maxStatementCount));
     }
 
@@ -46,6 +49,7 @@ final class SelectResources {
     final class Grant implements AutoCloseable {
         private final SelectCursor cursor;
         private final MemoryBudget.Reservation reservation = budget.reserveBytes(0);
+        private final MemoryBudget.Reservation stepReservation = stepBudget.reserveBytes(0);
         private final MemoryBudget.Reservation suspendedReservation = suspendedBudget.reserveBytes(0);
         private SlotQueue.@Nullable Ticket ticket;
         private boolean needsReadSlot;
@@ -93,9 +97,10 @@ final class SelectResources {
         /**
          * Passes {@code rows} to the client. If that is idle while others wait, the statement gives up its slot and its buffered input.
          *
-         * @param inputSuspender discards that input, and returns the size of what remains
+         * @param stepSizer returns the memory of the running step, which the slot bounds instead of the quota
+         * @param inputSuspender discards the buffered input
          */
-        void emitRows(Batch rows, LongSupplier inputSuspender) {
+        void emitRows(Batch rows, LongSupplier stepSizer, Runnable inputSuspender) {
             long batchBytes = rows.estimateBytes();
             long rowBytes = batchBytes > DividedBatchCodec.MAX_PART_BYTES ? batchBytes : 0;
             reserveBytes(sentRowBytes + rowBytes);
@@ -103,15 +108,24 @@ final class SelectResources {
                 releaseSlot();
             }
             cursor.awaitReader(() -> {
-                if (ticket != null && readSlots.hasWaitingRequest()) {
-                    suspendedReservation.resize(SLICE_COPY_COUNT * inputSuspender.getAsLong() + batchBytes - rowBytes);
-                    releaseSlot();
+                requireCapacity();
+                if (ticket != null) {
+                    long idleBytes = stepSizer.getAsLong() + batchBytes - rowBytes;
+                    if (readSlots.hasWaitingRequest()) {
+                        inputSuspender.run();
+                        stepReservation.resize(0);
+                        suspendedReservation.resize(idleBytes);
+                        releaseSlot();
+                    } else {
+                        stepReservation.resize(idleBytes);
+                    }
                 }
             });
             sentRowBytes = rowBytes;
             reserveBytes(sentRowBytes);
             cursor.emitRows(rows);
             acquireSlot();
+            stepReservation.resize(0);
             suspendedReservation.resize(0);
         }
 
@@ -120,7 +134,7 @@ final class SelectResources {
             releaseSlot();
             operatorBytes = 0;
             reserveBytes(sentRowBytes);
-            cursor.awaitReader(() -> {});
+            cursor.awaitReader(this::requireCapacity);
             close();
             cursor.emitEnd(completeness);
         }
@@ -129,12 +143,20 @@ final class SelectResources {
         public void close() {
             releaseSlot();
             reservation.close();
+            stepReservation.close();
             suspendedReservation.close();
         }
 
         /** The operator that emits a row also counts it, but may finish before the client has read it. */
         private void reserveBytes(long outputBytes) {
             reservation.resize(Math.max(operatorBytes, outputBytes));
+        }
+
+        /** An idle statement must not keep memory that the continuous queries need. */
+        private void requireCapacity() {
+            reservation.requireCapacity();
+            stepReservation.requireCapacity();
+            suspendedReservation.requireCapacity();
         }
 
         private void releaseSlot() {

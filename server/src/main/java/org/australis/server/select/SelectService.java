@@ -50,7 +50,7 @@ public final class SelectService implements AutoCloseable {
         this.process = process;
         this.endpoint = endpoint;
         this.storedData = storedData;
-        resources = new SelectResources(endpoint.capacities().heapBytes(), MAX_CURSOR_COUNT);
+        resources = new SelectResources(endpoint.heap(), MAX_CURSOR_COUNT);
     }
 
     /** Checks one SELECT or DESCRIBE, and that {@code principal} may read what it names. It blocks. */
@@ -143,7 +143,12 @@ public final class SelectService implements AutoCloseable {
             grant.acquireSlot();
             Execution execution = new Execution(input, resources.getQuotaBytes(), grant::setOperatorBytes);
             cursor.addCancellationListener(execution::cancel);
-            query.execute(execution, rows -> grant.emitRows(rows, input::suspendReaders));
+            query.execute(
+                    execution,
+                    rows -> grant.emitRows(
+                            rows,
+                            () -> input.countRetainedBytes() + execution.countStepBytes(),
+                            input::suspendReaders));
             return execution.describeCompleteness();
         }
     }

@@ -38,12 +38,15 @@ final class SuspendableReader implements SelectInput.Reader {
     }
 
     /** Returns the size of the last slice, which its caller still holds. */
-    long suspendReading() {
+    long getSliceBytes() {
+        return sliceBytes;
+    }
+
+    void suspendReading() {
         if (reader != null) {
             reader.close();
             reader = null;
         }
-        return sliceBytes;
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.australis.core.AustralisException;
+import org.australis.core.io.HeapBudget;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Permission;
 import org.australis.testkit.LoopbackPorts;
@@ -37,7 +38,11 @@ class HttpServerTest {
     private final CompletableFuture<Boolean> clientWaiting = new CompletableFuture<>();
     private final Authenticator authenticator = createAuthenticator();
     private final HttpServer server = HttpServer.start(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port), null, authenticator, new HttpHandler() {
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            null,
+            authenticator,
+            new HeapBudget(1L << 30),
+            new HttpHandler() {
                 @Override
                 public void handleRequest(HttpExchange exchange) {
                     HttpServerTest.this.handleRequest(exchange);

@@ -15,6 +15,7 @@ import org.australis.core.selection.Selection;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.ScanSelections;
+import org.australis.engine.join.ReferenceJoinOperator;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
@@ -157,6 +158,10 @@ final class ContinuousPart {
         plan.referenceTables()
                 .forEach(name -> referenceTables.put(name, execution.getInput().readReferenceTable(name)));
         ChunkedQuery query = new ChunkedQuery(plan, execution.createOptions(queryStart, referenceTables));
+        long indexBytes = ReferenceJoinOperator.listJoins(plan).stream()
+                .mapToLong(join -> ReferenceJoinOperator.estimateIndexBytes(
+                        join, execution.getInput().readReferenceTable(join.table())))
+                .sum();
         List<TableCursor> cursors = new ArrayList<>();
         try (Execution.Account account = execution.openAccount(query::cancel);
                 Execution.Account inputAccount = execution.openAccount(() -> {})) {
@@ -186,6 +191,8 @@ final class ContinuousPart {
                 }
                 query.runUnordered(rowsByTable, boundary, rows -> {
                     account.setBytes(query.estimateStateBytes());
+                    // The output may make a sorted copy.
+                    account.setStepBytes(indexBytes + query.estimateBufferedBytes() + 2 * rows.estimateBytes());
                     if (!rows.isEmpty()) {
                         output.accept(rows);
                     }

@@ -79,6 +79,11 @@ public final class Execution {
         return queryName == null ? "table " + name : "the record of " + queryName;
     }
 
+    /** Returns the sum of {@link Account#setStepBytes}. Only the computing thread may call it. */
+    public long countStepBytes() {
+        return accounts.stream().mapToLong(account -> account.stepBytes).sum();
+    }
+
     long getMemoryQuotaBytes() {
         return memoryQuotaBytes;
     }
@@ -111,6 +116,7 @@ public final class Execution {
     final class Account implements AutoCloseable {
         private final Runnable canceller;
         private long accountBytes;
+        private long stepBytes;
 
         private Account(Runnable canceller) {
             this.canceller = canceller;
@@ -129,6 +135,11 @@ public final class Execution {
                                 + memoryQuotaBytes + " bytes; add LIMIT, a filter or a time bound");
             }
             memoryListener.accept(heldBytes);
+        }
+
+        /** Records memory outside the quota. The caller bounds it by the number of statements that compute, and counts it for the others. */
+        void setStepBytes(long byteCount) {
+            stepBytes = byteCount;
         }
 
         void addBytes(long byteCount) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
@@ -49,6 +50,9 @@ final class Link {
     private final Set<MultiplexedSession> blockedSessions = new LinkedHashSet<>();
     private final MemoryBudget.Reservation partialMessageBytes;
     private final Map<Long, PartialMessage> partialMessagesBySession = new HashMap<>();
+    /** The partial messages of a node, which cannot be refused. */
+    private final HeapBudget.Account nodeMessageAccount;
+
     private final MessageQueues queues;
     private Scheduler.@Nullable Timer postponedHeartbeat;
     private long partialByteCount;
@@ -83,7 +87,8 @@ final class Link {
         peer = messenger.getOrCreatePeer(peerName);
         writer = new FrameWriter(
                 messenger, peerClock, trafficClass, messenger.isNodeOfOtherRegion(peerName), this::getActivePath);
-        queues = new MessageQueues(writer);
+        queues = new MessageQueues(writer, messenger.getHeap());
+        nodeMessageAccount = messenger.getHeap().openAccount(HeapBudget.Holder.MESSAGES);
         paths = new PathSelector(messenger, peerClock, writer, createPath(connection, kind));
         lastReceiveNanos = observerClock.getEventNanos();
     }
@@ -366,6 +371,7 @@ final class Link {
         partialMessagesBySession.clear();
         queues.discardAllMessages();
         partialMessageBytes.close();
+        nodeMessageAccount.setBytes(0);
         messenger.removeLink(this);
         if (dialer != null) {
             dialer.onLinkClose(isRelayed());
@@ -531,6 +537,8 @@ final class Link {
         partialByteCount += byteCount;
         if (dialer == null && principal.role() != Role.NODE) {
             reserveClientMessage(partialByteCount);
+        } else if (!closed) {
+            nodeMessageAccount.setBytes(partialByteCount);
         }
     }
 
@@ -599,8 +607,10 @@ final class Link {
         return null;
     }
 
-    /** Backlog is loaded in order to be sent, so its sessions hold one large message at a time. */
+    /** Backlog is loaded in order to be sent, so its sessions hold one large message at a time. Clients take turns while the node holds many. */
     private boolean isBehindQueuedMessage(MultiplexedSession session) {
-        return trafficClass == TrafficClass.BULK ? !queues.isEmpty() : queues.hasMessages(session.getId());
+        return trafficClass == TrafficClass.BULK
+                ? !queues.isEmpty() || (dialer == null && principal.role() != Role.NODE && queues.isNodeOverQuota())
+                : queues.hasMessages(session.getId());
     }
 }

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.wire.ChunkedBytes;
@@ -42,7 +43,7 @@ public final class SessionMessenger implements Messenger {
     private final ClusterConfig config;
     private final RelaySelector relaySelector;
     private final RelayPool relayPool;
-    private final MemoryBudget clientMessageBudget = MemoryBudget.createHeapShare("the messages of clients", 8);
+    private final MemoryBudget clientMessageBudget;
     private final Environment environment;
     private final String token;
     private final Authenticator authenticator;
@@ -72,6 +73,7 @@ public final class SessionMessenger implements Messenger {
         this.name = name;
         this.region = region;
         this.environment = environment;
+        clientMessageBudget = MemoryBudget.createHeapShare("the messages of clients", environment.heap(), 8);
         this.token = token;
         this.authenticator = authenticator;
         this.failureListener = failureListener;
@@ -166,6 +168,10 @@ public final class SessionMessenger implements Messenger {
 
     Peer getOrCreatePeer(String peerName) {
         return peers.computeIfAbsent(peerName, _ -> new Peer(observerClock));
+    }
+
+    HeapBudget getHeap() {
+        return environment.heap();
     }
 
     MemoryBudget getClientMessageBudget() {
