@@ -1,16 +1,20 @@
 """Keeps a subscription's position, lifecycle and undelivered changes in one SQLite database."""
 
+import ctypes
 import json
+import os
 import sqlite3
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
+from weakref import WeakSet
 
 from australis import _lifecycle, _matcher
 from australis._errors import AustralisError
 from australis._events import Alert
 from australis._schema import JsonObject, QueryDescription, decode_rows, parse_query_description
+from australis._subscription import require_same_process
 from australis._transport import LOG
 
 _APPLICATION_ID = int.from_bytes(b"AALP")
@@ -33,10 +37,12 @@ class AlertStore:
     def __init__(self, state_file: str | Path | None, query: QueryDescription, start: int) -> None:
         self._state_file = state_file
         self._query = query
+        self._process_id = os.getpid()
         with ExitStack() as cleanup:
             try:
                 # An empty name is a temporary database that spills to disk.
-                self._database = sqlite3.connect(state_file or "", timeout=0, check_same_thread=False)
+                self._connection = sqlite3.connect(state_file or "", timeout=0, check_same_thread=False)
+                _OPEN_STORES.add(self)
                 cleanup.callback(self.close)
                 self._lifecycle = _lifecycle.Lifecycle(self._database, query, self._initialize_database(start))
             except sqlite3.DatabaseError as error:
@@ -89,7 +95,18 @@ class AlertStore:
             self._database.execute("UPDATE subscription SET frontier = NULL WHERE acknowledged_count IS NULL")
 
     def close(self) -> None:
-        self._database.close()
+        if os.getpid() == self._process_id:
+            _OPEN_STORES.discard(self)
+            self._connection.close()
+
+    def leak_connection(self) -> None:
+        """Keep even the interpreter's shutdown from closing the connection."""
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._connection))
+
+    @property
+    def _database(self) -> sqlite3.Connection:
+        require_same_process(self._process_id)
+        return self._connection
 
     def _store_batch(self, batch: JsonObject) -> None:
         if self._state_file:
@@ -139,3 +156,16 @@ class AlertStore:
                 self._database.execute("UPDATE subscription SET frontier = ?", [start])
             return start
         return int(frontier)
+
+
+_OPEN_STORES: WeakSet[AlertStore] = WeakSet()
+
+
+def _leak_inherited_connections() -> None:
+    """SQLite deletes its write-ahead log when a connection closes, although the parent process still writes to it."""
+    for store in _OPEN_STORES:
+        store.leak_connection()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_leak_inherited_connections)

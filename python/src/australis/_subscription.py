@@ -51,8 +51,12 @@ def read_events(
     ):
         for event in events:
             yield event
-            if os.getpid() != process_id:
-                raise AustralisError("invalid", f"the subscription belongs to process {process_id}, which has forked")
+            require_same_process(process_id)
+
+
+def require_same_process(process_id: int) -> None:
+    if os.getpid() != process_id:
+        raise AustralisError("invalid", f"the subscription belongs to process {process_id}, which has forked")
 
 
 def _read_connections(
