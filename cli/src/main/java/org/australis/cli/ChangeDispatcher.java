@@ -47,6 +47,10 @@ final class ChangeDispatcher {
         for (List<AlertChange> changes = subscriber.readChanges();
                 !changes.isEmpty();
                 changes = subscriber.readChanges()) {
+            // After a power loss, a printed tentative alert could otherwise never be withdrawn.
+            if (!changes.stream().allMatch(AlertChange::stable)) {
+                subscriber.syncState();
+            }
             for (AlertChange change : changes) {
                 try (TriggerRunner.PreparedCommand command = prepareCommand(change)) {
                     dispatchChange(change, command);
