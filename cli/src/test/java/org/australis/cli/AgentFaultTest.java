@@ -73,7 +73,7 @@ class AgentFaultTest extends SingleNodeFixture {
     void incidentsBetweenFaultsLoseNoRow(long seed) throws Exception {
         String table = "incident" + seed;
         Path path = directory.resolve(table);
-        switch (Math.floorMod(seed, 7)) {
+        switch (Math.floorMod(seed, 8)) {
             case 0 -> runIncident(table, new AgentInput.Topic(broker, table), AgentIncident.TruncatedTopic::new, seed);
             case 1 -> runIncident(table, new AgentInput.Topic(broker, table), AgentIncident.CompactedTopic::new, seed);
             case 2 -> runIncident(table, new AgentInput.FollowedFile(path), AgentIncident.CopiedFile::new, seed);
@@ -81,6 +81,7 @@ class AgentFaultTest extends SingleNodeFixture {
             case 4 ->
                 runIncident(table, new AgentInput.SocketSender(path, 1), _ -> new AgentIncident.FlushedGap(), seed);
             case 5 -> runIncident(table, new AgentInput.FollowedFile(path), _ -> new AgentIncident.FutureRow(), seed);
+            case 6 -> runIncident(table, new TlsSender(path), AgentIncident.LongConnection::new, seed);
             default -> {
                 try (WaitingCommandsScenario scenario = new WaitingCommandsScenario(table, seed)) {
                     scenario.runAndCheck();
@@ -91,7 +92,7 @@ class AgentFaultTest extends SingleNodeFixture {
 
     private static <T extends AgentInput> void runIncident(
             String table, T input, Function<T, AgentIncident> createIncident, long seed) {
-        runScenario(table, input, createIncident.apply(input), seed, seed % 2 == 0);
+        runScenario(table, input, createIncident.apply(input), seed, seed % 3 == 0);
     }
 
     private static void runScenario(

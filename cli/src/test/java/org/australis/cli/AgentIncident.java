@@ -42,7 +42,7 @@ interface AgentIncident {
         }
     }
 
-    /** Compaction deletes unread rows. The operator then replaces the topic. */
+    /** Compaction deletes unread rows. The operator then follows the advice of the error. */
     record CompactedTopic(AgentInput.Topic topic) implements AgentIncident {
         @Override
         public void injectFaults(AgentFaultScenario scenario) throws Exception {
@@ -54,10 +54,9 @@ interface AgentIncident {
                 scenario.writeRows(4, true);
             }
             scenario.waitForExitOrProgress(scenario.startAgent());
-            // A restarted broker can apply the settings of a deleted topic to its successor.
             topic.setCleanupPolicy("delete");
-            topic.removeLines();
             scenario.recordLostLines();
+            scenario.healFaults();
         }
     }
 
@@ -78,6 +77,17 @@ interface AgentIncident {
         public void injectFaults(AgentFaultScenario scenario) throws Exception {
             scenario.healFaults();
             pipe.recreatePipe();
+            scenario.healFaults();
+        }
+    }
+
+    /** A sender closes its connection while its kernel still has the rows. */
+    record LongConnection(TlsSender sender) implements AgentIncident {
+        @Override
+        public void injectFaults(AgentFaultScenario scenario) throws Exception {
+            scenario.healFaults();
+            sender.padNextConnection();
+            scenario.audit.requireTags(scenario.writeRows(8, true));
             scenario.healFaults();
         }
     }
@@ -104,7 +114,11 @@ interface AgentIncident {
             scenario.writeRows(1, true);
             agent.waitForOutput("rows read 1");
             scenario.killAllAgents();
-            runCommand("ingest", scenario.table, Files.createTempFile(SingleNodeFixture.directory, "empty", ".jsonl"));
+            runCommand(
+                    "ingest",
+                    scenario.table,
+                    Files.createTempFile(SingleNodeFixture.directory, "empty", ".jsonl"),
+                    "--all-streams");
             scenario.endDisorder();
             scenario.startAgent();
         }

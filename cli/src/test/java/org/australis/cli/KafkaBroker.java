@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -27,6 +30,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.australis.runtime.Directories;
 import org.australis.testkit.LoopbackPorts;
+import org.junit.jupiter.api.function.Executable;
 
 /** A real broker on loopback, in a process of its own. It requires SASL, with the credentials of {@link #getConfigFile}. */
 final class KafkaBroker implements AutoCloseable {
@@ -97,6 +101,23 @@ transaction.state.log.min.isr=1
         try (DirectoryStream<Path> files =
                 Files.newDirectoryStream(directory.resolve("data/" + topic + "-0"), "{0*,leader-epoch*}")) {
             files.forEach(Directories::deleteRecursively);
+        }
+        startProcess();
+    }
+
+    /** Runs {@code action}, and restarts the broker without what that has added to partition 0 of {@code topics}, as after a power loss. */
+    void crashAndLoseWrites(List<String> topics, Executable action) throws Throwable {
+        Map<Path, Long> sizes = new HashMap<>();
+        for (String topic : topics) {
+            Path log = directory.resolve("data/" + topic + "-0/00000000000000000000.log");
+            sizes.put(log, Files.size(log));
+        }
+        action.execute();
+        process.close();
+        for (Map.Entry<Path, Long> entry : sizes.entrySet()) {
+            try (FileChannel log = FileChannel.open(entry.getKey(), StandardOpenOption.WRITE)) {
+                log.truncate(entry.getValue());
+            }
         }
         startProcess();
     }

@@ -3,11 +3,14 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.KafkaInputTest.formatJson;
 
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,6 +50,72 @@ class KafkaLossTest extends SingleNodeFixture {
                 .assertSuccess();
         assertThat(readRecord("truncated")).isEqualTo("1,11,1 1,11,2 1,11,6 1,11,8");
         assertThat(listStatuses("truncated").getFirst().abandonedSpans()).hasSize(1);
+    }
+
+    /** The rows of seconds 2 and 4 are not committed when Kafka loses that of second 5 together with the group's last offset. */
+    @Test
+    void theRecordsBeforeATruncationAreSentAlsoIfTheGroupHasLostItsOffset() throws Throwable {
+        createTableAndTopic("cut", 1);
+        String[] options = {"--exit-at-end", "--marker=#end", "--on-gap=abandon"};
+        sendValues("cut", formatJson(0, 1), "#end " + formatTime(1));
+        runCommand(createCommand("cut", options)).assertSuccess();
+        sendValues("cut", formatJson(2, 1), "#end " + formatTime(3), formatJson(4, 1));
+        broker.crashAndLoseWrites(List.of("cut", "__consumer_offsets"), () -> {
+            sendValues("cut", formatJson(5, 1));
+            // With a prefix that no line has, the run fetches all records and sends none.
+            runCommand(createCommand("cut", "--exit-at-end", "--marker=#other", "--on-error=skip"))
+                    .assertSuccess();
+        });
+        sendValues("cut", "#end " + formatTime(6), "#end " + formatTime(7), formatJson(8, 1), "#end " + formatTime(9));
+
+        runCommand(createCommand("cut", options)).assertSuccess();
+        sendValues("cut", formatJson(9, 1), "#end " + formatTime(10));
+        runCommand(createCommand("cut", options)).assertSuccess();
+
+        assertThat(readRecordUntil("cut", 10)).isEqualTo("1,11,0 1,11,2 1,11,8 1,11,9");
+        assertThat(listStatuses("cut").getFirst().abandonedSpans()).containsExactly(GapTest.createSpan(3, 7));
+        assertThat(directory.resolve("spool/cut.abandoned.jsonl")).content().hasLineCount(1);
+    }
+
+    /** An aborted record stands for a compacted one, since a consumer sees the same. */
+    @Test
+    void offsetsThatWereSkippedWhileTheTopicWasCompactedLeaveAGap() throws Exception {
+        createTable("repaired", 1);
+        AgentInput.Topic topic = new AgentInput.Topic(broker, "repaired");
+        try (topic;
+                KafkaProducer<String, String> producer =
+                        broker.createProducer(Map.of("transactional.id", "repaired"))) {
+            String[] options = {"--exit-at-end", "--on-gap=abandon"};
+            sendValues("repaired", formatJson(1, 1));
+            runCommand(createCommand("repaired", options)).assertSuccess();
+            topic.setCleanupPolicy("compact");
+            while (runCommand(createCommand("repaired", options)).exitCode() == 0) {
+                Thread.sleep(100);
+            }
+            topic.setCleanupPolicy("delete");
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("repaired", 0, "key", formatJson(3, 1)))
+                    .get();
+            producer.abortTransaction();
+            // The abort marker must precede the next rows.
+            while (topic.fetchEndOffset() < 3) {
+                Thread.sleep(100);
+            }
+            try (KafkaProducer<String, String> plainProducer = broker.createProducer(Map.of())) {
+                for (int second : new int[] {5, 8}) {
+                    plainProducer
+                            .send(new ProducerRecord<>("repaired", 0, "key" + second, formatJson(second, 1)))
+                            .get();
+                }
+            }
+            while (runCommand(createCommand("repaired", options)).errors().contains("is compacted")) {
+                Thread.sleep(100);
+            }
+        }
+
+        assertThat(readRecordUntil("repaired", 8)).isEqualTo("1,11,1");
+        assertThat(listStatuses("repaired").getFirst().abandonedSpans()).hasSize(1);
     }
 
     /** The group's offsets precede the last committed rows, as after a kill, and only one partition still has its share of those. */

@@ -26,6 +26,7 @@ final class TlsSender implements AgentInput {
     private final int port = LoopbackPorts.findFreePorts(1).getFirst();
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private boolean resetsConnection;
+    private String padding = "";
 
     /** Creates the certificates in {@code directory}. */
     TlsSender(Path directory) throws IOException {
@@ -60,7 +61,14 @@ final class TlsSender implements AgentInput {
     public void writeLines(List<String> lines) {
         boolean resets = resetsConnection;
         resetsConnection = false;
-        executor.execute(() -> sendLines(resets ? lines.subList(0, 1) : lines, resets));
+        String text = padding + String.join("\n", resets ? lines.subList(0, 1) : lines) + "\n";
+        padding = "";
+        executor.execute(() -> sendText(text, resets));
+    }
+
+    /** Puts more blank lines before the next rows than the kernel sends at once. */
+    void padNextConnection() {
+        padding = (" ".repeat(1023) + "\n").repeat(16 << 10);
     }
 
     /** The next connection is reset after its first line, which loses the others. */
@@ -80,12 +88,12 @@ final class TlsSender implements AgentInput {
         executor.shutdownNow();
     }
 
-    private void sendLines(List<String> lines, boolean resets) {
+    private void sendText(String text, boolean resets) {
         try (Socket transport = new Socket(InetAddress.getLoopbackAddress(), port)) {
             transport.setTcpNoDelay(true);
             transport.setSoLinger(resets, 0);
             SSLSocket socket = (SSLSocket) sockets.createSocket(transport, "localhost", port, false);
-            socket.getOutputStream().write((String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
+            socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
         } catch (IOException _) {
             // No agent has listened, or it was killed. The next one leaves a gap.
         }

@@ -50,7 +50,7 @@ public final class DisorderFilter {
     private final int senderCount;
     private final MarkerTracker markers;
     final RowProgress progress;
-    final LostSpans losses;
+    private final LostSpans losses;
     private long firstMarkerTime = Timestamps.END;
 
     private long earliestTime = Timestamps.END;
@@ -123,6 +123,15 @@ public final class DisorderFilter {
         precedingRows.addClockTime(clockTime);
         losses.addClockTime(clockTime, getBoundary());
         advanceBoundary(boundary, "--max-lag");
+    }
+
+    /** Declares that all later input was written after the rows of the last loss. */
+    public void endLoss() {
+        losses.endLoss();
+    }
+
+    public List<Span> listLostSpans() {
+        return losses.listSpans();
     }
 
     State getState() {

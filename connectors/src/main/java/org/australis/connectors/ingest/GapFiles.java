@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.australis.core.time.Span;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class GapFiles {
     private final Map<String, StreamGap> gapsByStream = new TreeMap<>();
 
     private final Map<StreamGap, String> storedIds = new HashMap<>();
+    private final Map<StreamGap, Optional<String>> earlierIds = new HashMap<>();
     private @Nullable Long lastGapEnd;
     /** The file of the streams that have none yet. */
     private @Nullable String currentId;
@@ -59,11 +61,7 @@ final class GapFiles {
         if (newGaps.isEmpty()) {
             return;
         }
-        Map<String, String> idsByKey = new HashMap<>();
-        stateFiles.readLines(INDEX_SUFFIX).stream()
-                .map(line -> line.split(" ", 2))
-                .filter(fields -> fields.length == 2)
-                .forEach(fields -> idsByKey.put(fields[1], fields[0]));
+        Map<String, String> idsByKey = readIndex();
         String id = Objects.requireNonNullElseGet(
                 currentId,
                 () -> newGaps.stream()
@@ -81,6 +79,25 @@ final class GapFiles {
                         .toList());
         currentId = id;
         newGaps.forEach(gap -> storedIds.put(gap, idsByKey.getOrDefault(gap.formatKey(), id)));
+    }
+
+    /** Returns the file of a gap that an earlier run has begun at {@code from}, or null. */
+    @Nullable
+    String findEarlierId(String stream, long from) {
+        return earlierIds
+                .computeIfAbsent(
+                        new StreamGap(from, stream),
+                        gap -> Optional.ofNullable(readIndex().get(gap.formatKey())))
+                .orElse(null);
+    }
+
+    private Map<String, String> readIndex() {
+        Map<String, String> idsByKey = new HashMap<>();
+        stateFiles.readLines(INDEX_SUFFIX).stream()
+                .map(line -> line.split(" ", 2))
+                .filter(fields -> fields.length == 2)
+                .forEach(fields -> idsByKey.put(fields[1], fields[0]));
+        return idsByKey;
     }
 
     /** Rows of an older hole go to the file of the last gap, or else of {@code inputId}. */

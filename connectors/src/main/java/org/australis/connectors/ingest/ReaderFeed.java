@@ -83,7 +83,7 @@ final class ReaderFeed implements RowFeed {
     static RowFeed.Factory createFactory(
             IngestOptions options, List<Input> inputs, @Nullable LiveInput liveInput, @Nullable InputCursor start) {
         BoundaryOptions boundaries = options.boundaries();
-        return (table, layout, streams, chunkFilter) -> {
+        return (table, layout, streams, chunkFilter, _) -> {
             DisorderFilter filter = options.mode() == IngestOptions.Mode.FILES
                     ? null
                     : boundaries.createFilter(table, layout, chunkFilter);
@@ -174,7 +174,7 @@ final class ReaderFeed implements RowFeed {
     /** A file or an anonymous pipe has no queue of rows that precede its loss. */
     private void endOrderedLoss(DisorderFilter target) {
         if (!joinsProducer) {
-            target.losses.endLoss();
+            target.endLoss();
         }
     }
 
@@ -215,7 +215,7 @@ final class ReaderFeed implements RowFeed {
             }
             hasCaughtUp |= last.wasDrained();
             if (last.wasDrained() && !hasLossSinceProposal) {
-                target.losses.endLoss();
+                target.endLoss();
             }
         }
         long clockBoundary =

@@ -15,7 +15,20 @@ public interface RowFeed extends AutoCloseable {
     /** Starts a feed for a table. */
     interface Factory {
         /** The feed passes each chunk through {@code chunkFilter} before it can advance the boundary. */
-        RowFeed openFeed(TableDefinition table, InputLayout layout, StreamAssigner streams, ChunkFilter chunkFilter);
+        RowFeed openFeed(
+                TableDefinition table,
+                InputLayout layout,
+                StreamAssigner streams,
+                ChunkFilter chunkFilter,
+                LocalState state);
+    }
+
+    /** Durable JSON files of this machine and table. */
+    interface LocalState {
+        /** Returns null if the file does not exist. */
+        <T> @Nullable T readValue(String name, Class<T> type);
+
+        void storeValue(String name, Object value);
     }
 
     /** Returns the next rows, which may be none, and passes on the bad and late ones. */

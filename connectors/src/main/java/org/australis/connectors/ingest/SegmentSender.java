@@ -135,12 +135,18 @@ final class SegmentSender {
         progress.retryWrite(gapFiles::storeIds);
         Map<String, IntArrayList> rowsById = new TreeMap<>();
         for (int row = 0; row < rows.rowCount(); row++) {
-            String stream =
-                    Objects.requireNonNull(cutter.findCursor(rows, row)).stream.name();
-            rowsById.computeIfAbsent(gapFiles.selectId(stream, continuity.getInputId()), _ -> new IntArrayList())
-                    .add(row);
+            String id = selectGapId(Objects.requireNonNull(cutter.findCursor(rows, row)), rows.times()[row]);
+            rowsById.computeIfAbsent(id, _ -> new IntArrayList()).add(row);
         }
         rowsById.forEach((id, indexes) -> progress.storeGapRows(SegmentCutter.selectRows(rows, indexes), id));
+    }
+
+    /** A restarted topic repeats the rows of a gap that its offsets have not passed. Other input may be among the files that fill it. */
+    private String selectGapId(StreamCursor cursor, long time) {
+        String stream = cursor.stream.name();
+        Span hole = options.mode() == IngestOptions.Mode.TOPIC ? cursor.findEarlierHole(time) : null;
+        String earlierId = hole == null ? null : gapFiles.findEarlierId(stream, hole.from());
+        return earlierId != null ? earlierId : gapFiles.selectId(stream, continuity.getInputId());
     }
 
     private void storeOmittedRows(Omission omission, Batch rows) {

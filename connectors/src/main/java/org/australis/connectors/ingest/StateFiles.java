@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Locates the files {@code TABLE.CREATION_TIME.SUFFIX} that the runs of one machine share. They are read from all
  * directories. They are written to the first writable shared directory, and to that of a custom spool.
  */
-final class StateFiles {
+final class StateFiles implements RowFeed.LocalState {
     private final List<Path> directories = new ArrayList<>();
     private final List<Path> writableDirectories = new ArrayList<>();
     private final String prefix;
@@ -47,6 +47,16 @@ final class StateFiles {
                     + options.boundaryDirectories() + "; pass a writable directory with --spool"));
         }
         List<String> _ = listSuffixes("");
+    }
+
+    @Override
+    public <T> @Nullable T readValue(String suffix, Class<T> type) {
+        return readFile(listWritablePaths(suffix).getFirst(), type);
+    }
+
+    @Override
+    public void storeValue(String suffix, Object value) {
+        replaceFile(listWritablePaths(suffix).getFirst(), value);
     }
 
     /** Returns the copies that exist. */

@@ -115,6 +115,17 @@ final class StreamCursor {
                 .toList();
     }
 
+    /** Returns the one of {@link #listMissingSpans} that has {@code time}, or null. */
+    @Nullable
+    Span findEarlierHole(long time) {
+        return time >= resumePoint.boundary()
+                ? null
+                : listMissingSpans().stream()
+                        .filter(span -> span.from() <= time && time < span.to())
+                        .findFirst()
+                        .orElse(null);
+    }
+
     /** Sends the present spans from {@code time} on again, so that the cluster compares them. */
     void repeatFrom(long time) {
         repeatedFrom = Math.min(repeatedFrom, time);
@@ -141,7 +152,7 @@ final class StreamCursor {
         } else {
             SpanSet presentSpans = resumePoint.presentSpans();
             presentSpans
-                    .intersect(Math.max(from, repeatedFrom), to)
+                    .intersect(continuity.skipLostSpan(Math.max(from, repeatedFrom)), to)
                     .forEach(span -> sentSpans.add(span.from(), span.to()));
             emptySpans.intersect(from, to).forEach(span -> sentSpans.add(span.from(), span.to()));
             unknownSpans.stream()

@@ -30,9 +30,12 @@ import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.ingest.RowFeed;
 import org.australis.connectors.input.MessageConverter;
 import org.australis.connectors.input.Rejection;
+import org.australis.connectors.kafka.TopicProbe.CleanupPolicy;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,7 @@ final class KafkaFeed implements RowFeed {
     private final boolean keepsIncompleteBlock;
     private final IntFunction<MessageConverter> converters;
     private final Supplier<DisorderFilter> filters;
+    private final FetchEndFile fetchEnds;
     private final TopicConsumer consumer;
     private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
     private final Deque<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
@@ -77,6 +81,7 @@ final class KafkaFeed implements RowFeed {
     /** Zero until a broker has reported one. */
     private Uuid topicId = Uuid.ZERO_UUID;
 
+    private CleanupPolicy cleanupPolicy = CleanupPolicy.UNANSWERED;
     private boolean needsCommit;
     private @Nullable CompletableFuture<ClockProbe> clockProbe;
     private long requestNanos = System.nanoTime();
@@ -93,7 +98,9 @@ final class KafkaFeed implements RowFeed {
             KafkaInput input,
             boolean keepsIncompleteBlock,
             IntFunction<MessageConverter> converters,
-            Supplier<DisorderFilter> filters) {
+            Supplier<DisorderFilter> filters,
+            FetchEndFile fetchEnds) {
+        this.fetchEnds = fetchEnds;
         this.input = input;
         this.keepsIncompleteBlock = keepsIncompleteBlock;
         this.converters = converters;
@@ -116,11 +123,16 @@ final class KafkaFeed implements RowFeed {
             }
             needsCommit = false;
         }
+        if (cleanupPolicy == CleanupPolicy.COMPACT) {
+            throw AustralisException.invalid("Kafka topic '" + input.topic()
+                    + "' is compacted, which deletes unread rows without a trace; set its cleanup.policy to delete."
+                    + " The next run leaves a gap where records are gone");
+        }
         if (readers.isEmpty()) {
             int partitionCount = consumer.fetchPartitionCount();
             TopicDescription topic =
                     TopicProbe.waitForResult(probe.requestDescription()).orElse(null);
-            if (topic == null || !probe.tryVerifyCleanupPolicy(START_TIMEOUT)) {
+            if (topic == null || !tryUpdateCleanupPolicy(START_TIMEOUT)) {
                 return Batch.EMPTY;
             }
             verifyTopicId(topic);
@@ -134,10 +146,17 @@ final class KafkaFeed implements RowFeed {
             } catch (AustralisException exception) {
                 // The next run detects a truncation from the end of the fetched records.
                 if (exception.getCause() instanceof LogTruncationException) {
+                    storeFetchEnds();
                     boolean _ = consumer.tryCommitOffsets(collectOffsets());
                 }
                 throw exception;
             }
+        }
+        if (cleanupPolicy == CleanupPolicy.COMPACT) {
+            // The next call fails once that is committed.
+            readers.values().forEach(reader -> reader.cursor.recordCompaction());
+            needsCommit = true;
+            return Batch.EMPTY;
         }
         PartitionReader.PendingChunk chunk = chunks.pollFirst();
         Batch rows = chunk == null ? Batch.EMPTY : chunk.takeRows(rejections);
@@ -182,6 +201,14 @@ final class KafkaFeed implements RowFeed {
     }
 
     @Override
+    public List<Span> listLostSpans() {
+        SpanSet spans = new SpanSet();
+        readers.values()
+                .forEach(reader -> reader.cursor.listLostSpans().forEach(span -> spans.add(span.from(), span.to())));
+        return spans.toList();
+    }
+
+    @Override
     public boolean mayRepeatInput() {
         return readers.values().stream()
                 .allMatch(reader -> reader.cursor.getStart().position().offset() == 0);
@@ -206,6 +233,7 @@ final class KafkaFeed implements RowFeed {
     @Override
     public boolean hasEnded() {
         return !readers.isEmpty()
+                && cleanupPolicy != CleanupPolicy.COMPACT
                 && readers.values().stream()
                         .allMatch(reader -> reader.hasEnded() || (keepsIncompleteBlock && isFarAhead(reader)));
     }
@@ -224,12 +252,14 @@ final class KafkaFeed implements RowFeed {
             needsCommit |= !consumer.tryCommitOffsets(collectOffsets());
         } else if (System.nanoTime() - commitNanos >= COMMIT_INTERVAL_NANOS) {
             commitNanos = System.nanoTime();
+            storeFetchEnds();
             consumer.commitInBackground(collectOffsets());
         }
     }
 
     @Override
     public void finishInput() {
+        storeFetchEnds();
         consumer.commitOffsets(collectOffsets());
         if (keepsIncompleteBlock
                 && readers.values().stream().anyMatch(reader -> reader.cursor.getLatestTime() >= boundary)) {
@@ -291,14 +321,22 @@ final class KafkaFeed implements RowFeed {
     }
 
     private void addNewPartitions(int partitionCount) throws InterruptedException {
-        Map<TopicPartition, PartitionCheckpoint> checkpoints = consumer.assignNewPartitions(partitionCount, topicId);
+        Map<TopicPartition, PartitionCheckpoint> checkpoints =
+                consumer.assignNewPartitions(partitionCount, topicId, fetchEnds.readEnds(topicId));
         if (checkpoints.isEmpty()) {
             return;
         }
+        // The group must have a truncation before the local evidence of it is replaced.
+        needsCommit = true;
         requestedBoundary = boundary;
-
+        boolean wasCompacted = checkpoints.values().stream()
+                .anyMatch(start -> start.losses().compactedEnd() == PartitionLosses.UNKNOWN_END);
         Map<TopicPartition, Long> endOffsets =
-                input.exitsAtEnd() ? probe.fetchHighWatermarks(checkpoints.keySet()) : Map.of();
+                input.exitsAtEnd() || wasCompacted ? probe.fetchHighWatermarks(checkpoints.keySet()) : Map.of();
+        if (wasCompacted) {
+            checkpoints.replaceAll((partition, start) -> start.withLosses(
+                    start.losses().withCompactedEnd(Objects.requireNonNull(endOffsets.get(partition)))));
+        }
         boolean hasPosition = !readers.isEmpty()
                 || checkpoints.values().stream().anyMatch(start -> start.acknowledgedTime() != Timestamps.BEGINNING);
         checkpoints.forEach((partition, start) -> {
@@ -307,7 +345,7 @@ final class KafkaFeed implements RowFeed {
             }
             PartitionCursor cursor = new PartitionCursor(filters.get(), start);
             cursor.advanceBoundary(boundary, "the rest of the topic");
-            long endOffset = endOffsets.getOrDefault(partition, Long.MAX_VALUE);
+            long endOffset = input.exitsAtEnd() ? Objects.requireNonNull(endOffsets.get(partition)) : Long.MAX_VALUE;
             readers.put(
                     partition, new PartitionReader(cursor, converters.apply(partition.partition()), endOffset, chunks));
         });
@@ -337,7 +375,7 @@ final class KafkaFeed implements RowFeed {
     private void fetchRecords(long timeoutNanos) throws InterruptedException {
         readers.forEach((partition, reader) -> consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader)));
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
-        if (!probe.isCleanupPolicyKnown()) {
+        if (cleanupPolicy == CleanupPolicy.HIDDEN) {
             readers.forEach((partition, reader) -> reader.requireNoCompactedOffset(records.records(partition)));
         }
         records.nextOffsets()
@@ -401,7 +439,7 @@ final class KafkaFeed implements RowFeed {
         if (probe.probeHighWatermarks(readers.keySet()).isEmpty()) {
             return;
         }
-        boolean _ = probe.tryVerifyCleanupPolicy(TopicProbe.TIMEOUT);
+        boolean _ = tryUpdateCleanupPolicy(TopicProbe.TIMEOUT);
         List<String> slowest = readers.entrySet().stream()
                 .filter(entry -> entry.getValue().cursor.getBoundary() <= boundary)
                 .map(entry -> entry.getKey().toString())
@@ -417,6 +455,22 @@ final class KafkaFeed implements RowFeed {
                             + "; a quiet partition needs --marker or --max-lag");
         }
         tryAddNewPartitions(consumer::fetchPartitionCount);
+    }
+
+    /** Returns false if the brokers do not answer. */
+    private boolean tryUpdateCleanupPolicy(Duration timeout) throws InterruptedException {
+        CleanupPolicy policy = probe.probeCleanupPolicy(timeout);
+        cleanupPolicy = policy == CleanupPolicy.UNANSWERED ? cleanupPolicy : policy;
+        return policy != CleanupPolicy.UNANSWERED;
+    }
+
+    private void storeFetchEnds() {
+        Map<Integer, PartitionCheckpoint.LogEnd> ends = new HashMap<>();
+        readers.forEach((partition, reader) -> Optional.ofNullable(reader.cursor.getFetchEnd())
+                .ifPresent(end -> ends.put(partition.partition(), end)));
+        if (!readers.isEmpty() && !needsCommit) {
+            fetchEnds.storeEnds(topicId, ends);
+        }
     }
 
     private Map<TopicPartition, OffsetAndMetadata> collectOffsets() {

@@ -28,12 +28,17 @@ public record KafkaInput(
         implements RowFeed.Factory {
     @Override
     public RowFeed openFeed(
-            TableDefinition table, InputLayout layout, StreamAssigner streams, ChunkFilter chunkFilter) {
+            TableDefinition table,
+            InputLayout layout,
+            StreamAssigner streams,
+            ChunkFilter chunkFilter,
+            RowFeed.LocalState state) {
         return new KafkaFeed(
                 this,
                 exitsAtEnd && !declaresEnd && layout.marker() != null,
                 MessageConverter.createFactory(topic, table, layout, streams),
-                () -> createFilter(table, layout, chunkFilter));
+                () -> createFilter(table, layout, chunkFilter),
+                new FetchEndFile(state));
     }
 
     /** After an outage, producers that share a partition deliver their backlogs in any order. So with only {@code --max-lag}, the clock leads. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param position every row before its offset is acknowledged
  * @param readOffset a row before it whose time is before {@code acknowledgedTime} is acknowledged too; a later one is late
  * @param clockBoundaries those of {@code --max-lag} on which an unacknowledged segment may depend, in offset order
- * @param originOffset the offset from which the group has read the partition without a gap. After a truncation it is any greater number.
+ * @param originOffset the offset from which the group has read the partition without a gap. After a truncation before {@code position} it is any greater number.
  * @param fetchEnd the furthest that the group has fetched, or null if that is unknown
  * @param reconnectEnd the time until which producers may reconnect after an outage of Kafka, or BEGINNING
  */
@@ -31,12 +31,16 @@ record PartitionCheckpoint(
         List<FutureRange> futureRanges,
         long originOffset,
         @Nullable LogEnd fetchEnd,
-        long reconnectEnd) {
+        long reconnectEnd,
+        PartitionLosses losses) {
     private static final String FORMAT_NAME = "australis/";
 
-    /** Version 1 has no clock boundaries, version 2 no origin, and version 3 neither {@link #fetchEnd} nor {@link #reconnectEnd}. */
+    /** Version 1 has no clock boundaries, version 2 no origin, and version 3 none of the later components. */
     private static final String FORMAT = FORMAT_NAME + "4";
 
+    private static final Pattern METADATA = Pattern.compile("(?<state>" + FORMAT_NAME
+            + "[1234]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+(@\\d+@\\d+)?)?)(!(?<reconnectEnd>\\d+))?(?<losses>"
+            + PartitionLosses.PATTERN + ")");
     private static final Pattern TOPIC_ID_SUFFIX = Pattern.compile("#([-\\w]{22})$");
 
     /** From {@code offset} on, a row before {@code time} is late. */
@@ -49,7 +53,13 @@ record PartitionCheckpoint(
     record Position(long offset, long latestTime, long boundary) {}
 
     /** The offset after a batch of records, and the leader epoch of that batch. */
-    record LogEnd(long offset, int leaderEpoch) {}
+    record LogEnd(long offset, int leaderEpoch) {
+        boolean isAfter(@Nullable LogEnd other) {
+            return other == null
+                    || leaderEpoch > other.leaderEpoch
+                    || (leaderEpoch == other.leaderEpoch && offset > other.offset);
+        }
+    }
 
     static PartitionCheckpoint createAt(long offset) {
         return createAt(offset, offset);
@@ -60,9 +70,41 @@ record PartitionCheckpoint(
         return clockBoundaries.stream().mapToLong(ClockBoundary::time).reduce(acknowledgedTime, Math::max);
     }
 
-    /** Returns the checkpoint after a gap, for a log whose fetched records from {@code offset} on are gone. */
-    PartitionCheckpoint restartAt(long offset) {
-        return createAt(offset, Math.max(originOffset, readOffset) + 1);
+    /** Returns the checkpoint for a log whose fetched records from {@code offset} on are gone. The unacknowledged ones before it are still read. */
+    PartitionCheckpoint truncateAt(long offset) {
+        if (offset <= position.offset()) {
+            return createAt(offset, Math.max(originOffset, readOffset) + 1)
+                    .withLosses(PartitionLosses.NONE.withCompactedEnd(losses.compactedEnd()));
+        }
+        return new PartitionCheckpoint(
+                position,
+                Math.min(readOffset, offset),
+                acknowledgedTime,
+                clockBoundaries.stream()
+                        .filter(boundary -> boundary.offset() <= offset)
+                        .toList(),
+                futureRanges.stream()
+                        .filter(range -> range.firstOffset() < offset)
+                        .map(range -> new FutureRange(
+                                range.firstOffset(), Math.min(range.lastOffset(), offset - 1), range.minTime()))
+                        .toList(),
+                originOffset,
+                null,
+                reconnectEnd,
+                losses.addTruncation(offset));
+    }
+
+    PartitionCheckpoint withLosses(PartitionLosses newLosses) {
+        return new PartitionCheckpoint(
+                position,
+                readOffset,
+                acknowledgedTime,
+                clockBoundaries,
+                futureRanges,
+                originOffset,
+                fetchEnd,
+                reconnectEnd,
+                newLosses);
     }
 
     private static PartitionCheckpoint createAt(long offset, long originOffset) {
@@ -74,7 +116,8 @@ record PartitionCheckpoint(
                 List.of(),
                 originOffset,
                 null,
-                Timestamps.BEGINNING);
+                Timestamps.BEGINNING,
+                PartitionLosses.NONE);
     }
 
     /** A run may commit to a new topic of the same name before it detects the change. */
@@ -92,13 +135,12 @@ record PartitionCheckpoint(
         if (!metadata.startsWith(FORMAT_NAME)) {
             return createAt(committed.offset());
         }
-        if (!metadata.matches(
-                FORMAT_NAME + "[1234]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+(@\\d+@\\d+)?)?(!\\d+)?")) {
+        Matcher matcher = METADATA.matcher(metadata);
+        if (!matcher.matches()) {
             throw AustralisException.corrupt("the committed offset has the metadata " + Values.quoteText(metadata)
                     + "; expected the format " + FORMAT);
         }
-        String[] stateAndReconnectEnd = metadata.split("!", -1);
-        String[] stateAndOrigin = stateAndReconnectEnd[0].split("@", -1);
+        String[] stateAndOrigin = matcher.group("state").split("@", -1);
         String[] parts = stateAndOrigin[0].split(";", -1);
         List<FutureRange> futureRanges = Arrays.stream(parts)
                 .skip(1)
@@ -124,7 +166,10 @@ record PartitionCheckpoint(
                 stateAndOrigin.length > 2
                         ? new LogEnd(Long.parseLong(stateAndOrigin[2]), Integer.parseInt(stateAndOrigin[3]))
                         : null,
-                stateAndReconnectEnd.length > 1 ? Long.parseLong(stateAndReconnectEnd[1]) : Timestamps.BEGINNING);
+                matcher.group("reconnectEnd") == null
+                        ? Timestamps.BEGINNING
+                        : Long.parseLong(matcher.group("reconnectEnd")),
+                PartitionLosses.decodeLosses(matcher.group("losses")));
     }
 
     OffsetAndMetadata encodeOffset(Uuid topicId) {
@@ -142,6 +187,7 @@ record PartitionCheckpoint(
                         + "@" + originOffset
                         + (fetchEnd == null ? "" : "@" + fetchEnd.offset() + "@" + fetchEnd.leaderEpoch())
                         + (reconnectEnd == Timestamps.BEGINNING ? "" : "!" + reconnectEnd)
+                        + losses.encodeLosses()
                         + (topicId.equals(Uuid.ZERO_UUID) ? "" : "#" + topicId));
     }
 }

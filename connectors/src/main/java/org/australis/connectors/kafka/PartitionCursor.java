@@ -15,6 +15,7 @@ import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.kafka.PartitionCheckpoint.ClockBoundary;
 import org.australis.connectors.kafka.PartitionCheckpoint.Position;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,11 @@ final class PartitionCursor {
     private final FutureRecords futureRecords;
     private boolean hasNewFutureRecord;
     private boolean hasRejectedSinceClockBoundary;
+    private PartitionLosses losses;
+    /** The offsets at the first loss whose gap is not acknowledged, and at the last loss. */
+    private long firstLossOffset = Long.MAX_VALUE;
+
+    private long lastLossOffset = -1;
     private Position acknowledgedPosition;
     private long offset;
     private PartitionCheckpoint.@Nullable LogEnd fetchEnd;
@@ -53,6 +59,7 @@ final class PartitionCursor {
         pendingClockBoundaries = new ArrayDeque<>(start.clockBoundaries());
         futureRecords = new FutureRecords(start.futureRanges());
         fetchEnd = start.fetchEnd();
+        losses = start.losses();
         acknowledgedPosition = start.position();
         offset = acknowledgedPosition.offset();
         filter.restoreTimes(acknowledgedPosition.latestTime(), acknowledgedPosition.boundary());
@@ -93,6 +100,24 @@ final class PartitionCursor {
             fetchEnd = new PartitionCheckpoint.LogEnd(
                     next.offset(), next.leaderEpoch().get());
         }
+    }
+
+    PartitionCheckpoint.@Nullable LogEnd getFetchEnd() {
+        return fetchEnd;
+    }
+
+    /** Records that Kafka may delete any of the later records, until the topic is no longer compacted. */
+    void recordCompaction() {
+        losses = losses.withCompactedEnd(PartitionLosses.UNKNOWN_END);
+    }
+
+    /** Returns whether a truncation lies ahead. */
+    boolean awaitsLoss() {
+        return losses.truncationOffsets().stream().anyMatch(truncation -> truncation > lastLossOffset);
+    }
+
+    List<Span> listLostSpans() {
+        return filter.listLostSpans();
     }
 
     /** Returns whether the last chunk needs a committed checkpoint before the boundary advances. */
@@ -149,6 +174,11 @@ final class PartitionCursor {
                 offset < start.readOffset() ? futureRecords.rejectEarlierRecords(chunk) : chunk,
                 recordOffset -> findArrivalTime(recordTimes.applyAsLong(recordOffset)),
                 rejections.andThen(rejection -> rejectedOffsets.add(rejection.line())));
+        if (chunk.isLoss()) {
+            filter.endLoss();
+            firstLossOffset = Math.min(firstLossOffset, offset);
+            lastLossOffset = offset;
+        }
         hasRejectedSinceClockBoundary |= !rejectedOffsets.isEmpty();
         hasNewFutureRecord = futureRecords.addRejections(
                 chunk, rejectedOffsets, Math.max(filter.getLatestTime(), filter.getBoundary()));
@@ -173,10 +203,15 @@ final class PartitionCursor {
 
     PartitionCheckpoint createCheckpoint(long acknowledgedBoundary, long reconnectEnd) {
         long time = Math.max(acknowledgedBoundary, start.acknowledgedTime());
+        // A restart must meet each loss again until its gap is acknowledged.
+        boolean hasOpenLoss = listLostSpans().stream().anyMatch(span -> span.to() > time);
+        firstLossOffset = hasOpenLoss ? firstLossOffset : Long.MAX_VALUE;
         while (!unacknowledgedPositions.isEmpty()
-                && unacknowledgedPositions.getFirst().latestTime() < time) {
+                && unacknowledgedPositions.getFirst().latestTime() < time
+                && unacknowledgedPositions.getFirst().offset() <= firstLossOffset) {
             acknowledgedPosition = unacknowledgedPositions.removeFirst();
         }
+        losses = hasOpenLoss ? losses : losses.removePassed(lastLossOffset, acknowledgedPosition.offset());
         appliedClockBoundaries.removeIf(boundary -> boundary.time() <= time);
         return new PartitionCheckpoint(
                 acknowledgedPosition,
@@ -187,7 +222,8 @@ final class PartitionCursor {
                 futureRecords.trimRanges(acknowledgedPosition.offset()),
                 start.originOffset(),
                 fetchEnd,
-                reconnectEnd);
+                reconnectEnd,
+                losses);
     }
 
     /** A producer may set any timestamp, so one that is not after the boundary is ignored. */

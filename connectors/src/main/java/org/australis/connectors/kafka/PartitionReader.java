@@ -35,6 +35,11 @@ final class PartitionReader {
     /** Those of the cursor's pending clock boundaries that no chunk applies yet. */
     private final Deque<ClockBoundary> clockBoundaries;
 
+    /** The truncations that no chunk reports yet. */
+    private final Deque<Long> truncationOffsets;
+
+    private final long compactedEnd;
+
     /** The records of a partition before {@code nextOffset}, after which a clock boundary may hold. */
     record PendingChunk(
             PartitionCursor cursor,
@@ -60,13 +65,15 @@ final class PartitionReader {
         submittedOffset = cursor.getOffset();
         recordsEndOffset = submittedOffset;
         clockBoundaries = new ArrayDeque<>(cursor.listPendingClockBoundaries());
+        truncationOffsets = new ArrayDeque<>(cursor.getStart().losses().truncationOffsets());
+        compactedEnd = cursor.getStart().losses().compactedEnd();
         if (cursor.isResumed()) {
             converter.markResumed();
         }
     }
 
     boolean hasEnded() {
-        return cursor.getOffset() >= endOffset;
+        return cursor.getOffset() >= endOffset && !cursor.awaitsLoss();
     }
 
     /**
@@ -103,6 +110,7 @@ final class PartitionReader {
             if (isMarker
                     || beginsBatch
                     || isClockBoundaryDue(record.offset())
+                    || hasLossBetween(offsets.isEmpty() ? submittedOffset : offsets.topLong() + 1, record.offset())
                     || (submittedOffset < cursor.getReplayEnd() && record.offset() >= cursor.getReplayEnd())) {
                 submitValues(values, offsets, recordTimes);
                 submitPosition(record.offset());
@@ -128,15 +136,39 @@ final class PartitionReader {
     /** Passes the offsets before {@code position} that have no record, such as those of aborted transactions. */
     void submitPosition(long position) {
         long nextOffset = Math.max(submittedOffset, Math.min(position, endOffset));
+        boolean hasLoss = hasLossBetween(submittedOffset, nextOffset);
+        truncationOffsets.removeIf(offset -> offset <= nextOffset);
+        // A clock boundary of these offsets may be older than the lost records, so it must neither precede the loss nor
+        // end it.
+        if (hasLoss) {
+            submitChunk(RowChunk.createLoss(List.of()), false);
+        }
         while (nextOffset > submittedOffset || isClockBoundaryDue(nextOffset)) {
             boolean isDue = isClockBoundaryDue(nextOffset);
             if (isDue) {
                 clockBoundaries.removeFirst();
             }
             submittedOffset = nextOffset;
-            chunks.add(new PendingChunk(
-                    cursor, CompletableFuture.completedFuture(RowChunk.EMPTY), _ -> Timestamps.END, nextOffset, isDue));
+            submitChunk(RowChunk.EMPTY, isDue);
         }
+        if (hasLoss) {
+            submitChunk(RowChunk.createLoss(List.of()), false);
+        }
+    }
+
+    /** Returns whether rows may be missing between the records before {@code fromOffset} and that at {@code toOffset}. */
+    private boolean hasLossBetween(long fromOffset, long toOffset) {
+        return (!truncationOffsets.isEmpty() && truncationOffsets.getFirst() <= toOffset)
+                || fromOffset < Math.min(toOffset, compactedEnd);
+    }
+
+    private void submitChunk(RowChunk chunk, boolean appliesClockBoundary) {
+        chunks.add(new PendingChunk(
+                cursor,
+                CompletableFuture.completedFuture(chunk),
+                _ -> Timestamps.END,
+                submittedOffset,
+                appliesClockBoundary));
     }
 
     private boolean isClockBoundaryDue(long offset) {

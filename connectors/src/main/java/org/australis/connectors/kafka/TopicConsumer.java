@@ -22,6 +22,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** A consumer that is assigned all partitions of one topic. It joins no group, so blocking causes no rebalance. */
 final class TopicConsumer implements AutoCloseable {
@@ -40,8 +41,9 @@ final class TopicConsumer implements AutoCloseable {
         return listPartitions(consumer, input.topic()).size();
     }
 
-    /** Assigns those of the topic's {@code partitionCount} partitions that are not assigned yet, and returns where each resumes. */
-    Map<TopicPartition, PartitionCheckpoint> assignNewPartitions(int partitionCount, Uuid topicId) {
+    /** Assigns those of the topic's {@code partitionCount} partitions that are not assigned yet, and returns where each resumes. {@code localEnds} has what this machine has fetched. */
+    Map<TopicPartition, PartitionCheckpoint> assignNewPartitions(
+            int partitionCount, Uuid topicId, Map<Integer, PartitionCheckpoint.LogEnd> localEnds) {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(input.topic(), index))
                 .toList();
@@ -73,15 +75,23 @@ final class TopicConsumer implements AutoCloseable {
         consumer.assign(partitions);
         checkpoints.forEach(
                 (partition, start) -> consumer.seek(partition, start.position().offset()));
-        checkpoints.replaceAll((partition, start) ->
-                validateCheckpoint(partition, start, Objects.requireNonNull(firstOffsets.get(partition))));
+        checkpoints.replaceAll((partition, start) -> validateCheckpoint(
+                partition,
+                start,
+                localEnds.get(partition.partition()),
+                Objects.requireNonNull(firstOffsets.get(partition))));
         return checkpoints;
     }
 
     /** Seeks to where a partition resumes. After an unclean election or a power loss, its log may have other records at the fetched offsets. */
     private PartitionCheckpoint validateCheckpoint(
-            TopicPartition partition, PartitionCheckpoint start, long firstOffset) {
-        PartitionCheckpoint.LogEnd end = start.fetchEnd();
+            TopicPartition partition,
+            PartitionCheckpoint start,
+            PartitionCheckpoint.@Nullable LogEnd localEnd,
+            long firstOffset) {
+        boolean isLocalEndLater =
+                localEnd != null && localEnd.offset() > start.position().offset() && localEnd.isAfter(start.fetchEnd());
+        PartitionCheckpoint.LogEnd end = isLocalEndLater ? localEnd : start.fetchEnd();
         if (end == null) {
             return start;
         }
@@ -97,8 +107,9 @@ final class TopicConsumer implements AutoCloseable {
             input.messages()
                     .accept("Kafka has lost the records of " + partition + " from offset " + offset + " to "
                             + end.offset());
-            consumer.seek(partition, offset);
-            return start.restartAt(offset);
+            PartitionCheckpoint checkpoint = start.truncateAt(offset);
+            consumer.seek(partition, checkpoint.position().offset());
+            return checkpoint;
         }
     }
 

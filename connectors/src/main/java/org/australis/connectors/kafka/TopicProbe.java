@@ -30,16 +30,22 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.australis.core.AustralisException;
 
 /** Asks the brokers for what a consumer of committed records, with its cached metadata, cannot see. */
 final class TopicProbe implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    /** What the brokers say of the topic's {@code cleanup.policy}. */
+    enum CleanupPolicy {
+        UNANSWERED,
+        HIDDEN,
+        DELETE,
+        COMPACT
+    }
+
     private final KafkaInput input;
     private final Admin admin;
     private final AtomicBoolean isReachable;
-    private boolean isCleanupPolicyKnown;
 
     TopicProbe(KafkaInput input) {
         this(input, new AtomicBoolean(true));
@@ -113,23 +119,16 @@ final class TopicProbe implements AutoCloseable {
         return minInSyncCount == Integer.MAX_VALUE || hasEnoughReplicas(minInSyncCount);
     }
 
-    /** Throws if the topic is compacted, since an offset without a record may then have had a row. Returns false if the brokers do not answer. */
-    boolean tryVerifyCleanupPolicy(Duration timeout) throws InterruptedException {
+    CleanupPolicy probeCleanupPolicy(Duration timeout) throws InterruptedException {
         KafkaFuture<String> request = requestSetting(TopicConfig.CLEANUP_POLICY_CONFIG, timeout);
         if (!isAnswered(request)) {
-            return false;
+            return CleanupPolicy.UNANSWERED;
+        } else if (request.isCompletedExceptionally()) {
+            return CleanupPolicy.HIDDEN;
         }
-        isCleanupPolicyKnown = !request.isCompletedExceptionally();
-        if (isCleanupPolicyKnown && waitForResult(request).orElseThrow().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
-            throw AustralisException.invalid("Kafka topic '" + input.topic()
-                    + "' is compacted, which deletes unread rows without a trace; set its cleanup.policy to delete");
-        }
-        return true;
-    }
-
-    /** Returns whether the brokers have disclosed the policy in their last answer to {@link #tryVerifyCleanupPolicy}. */
-    boolean isCleanupPolicyKnown() {
-        return isCleanupPolicyKnown;
+        return waitForResult(request).orElseThrow().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+                ? CleanupPolicy.COMPACT
+                : CleanupPolicy.DELETE;
     }
 
     /** Returns the partitions' current leader epochs, as far as the brokers report them soon. */

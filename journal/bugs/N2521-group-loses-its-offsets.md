@@ -1,0 +1,13 @@
+# N2521: A broker's power loss hid the loss of its records
+
+Status: fixed
+
+Found by the clients tester, a model, on real processes. 1,000 fetched rows were missing without a gap or, if they were committed, every later run failed with a conflict.
+
+**Cause.** The only evidence for [N2063](N2063-truncated-partition.md) was in the group's offsets, which the broker lost with the records.
+
+**Fix.** The agent also stores the end and leader epoch of its fetched records in its machine's state, once per second, and validates the later of the two.
+
+**Costs.** One more sync per second, and the state file `fetch-ends-TOPIC_ID.v1.json`. A run on another machine has only the group's evidence. A loss of only the last second's records looks like one of records that no agent has fetched, which nothing shows.
+
+**Tests.** `KafkaLossTest.theRecordsBeforeATruncationAreSentAlsoIfTheGroupHasLostItsOffset`.
