@@ -6,8 +6,6 @@ Found by the tester of the fixes, a model. The restored record had 7,842 of 9,00
 
 **Cause.** The fix of [U6](U6-backup-copies-damage.md) accepted a damaged output file whenever its replica was selected twice, also if the others were merely silent.
 
-**Fix.** Such a file is accepted only after the command has found damage on every replica, and never in place of an intact file of that name in the previous backup.
+**Fix.** Such a file is accepted only after the command has found damage on every replica, and never in place of intact rows of the previous backup (N2544).
 
-**Remains.** If every replica has damage, the command cannot tell which has repaired it.
-
-**Test.** `BackupAttemptTest.damagedRecordIsNotTakenWhileASilentReplicaOrThePreviousBackupHasIt`. Its case of a silent replica can also pass because the scrub finds the damage first.
+**Test.** `BackupAttemptTest.damagedRecordIsNotTakenWhileASilentReplicaMayHaveIt`. It can also pass because the scrub finds the damage first.

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,7 +34,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup repeats an attempt whose captures fail, or would restore other rows. */
 @Timeout(120)
@@ -134,45 +134,93 @@ class BackupAttemptTest {
         assertRestoresAllRows(clusterDirectory);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void damagedRecordIsNotTakenWhileASilentReplicaOrThePreviousBackupHasIt(boolean hasPreviousBackup)
-            throws Exception {
-        ClusterDirectory clusterDirectory =
-                TestCluster.createDirectory(directory.resolve("cluster"), hasPreviousBackup ? 1 : 3);
+    @Test
+    void damagedRecordIsNotTakenWhileASilentReplicaMayHaveIt() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 3);
         try (TestCluster cluster = new TestCluster(clusterDirectory)) {
             createQuery(cluster);
             sendRows(cluster);
-            TestCluster.waitUntil(() -> cluster.getClient().getStatus("q").queries().getFirst().fragments().stream()
-                    .allMatch(fragment -> fragment.checkpointTime() == END));
+            waitForCheckpoints(cluster);
             List<String> replicas = cluster.getClient().describeQuery("q").outputNodes();
-            if (hasPreviousBackup) {
-                takeBackup(cluster, _ -> {});
-            } else {
-                cluster.stopNode(replicas.getLast());
-            }
+            cluster.stopNode(replicas.getLast());
             damageFile(clusterDirectory.getDataDirectory(replicas.getFirst()), ".*/stable/.*\\.log");
-            List<String> causes = new ArrayList<>();
 
-            assertThatThrownBy(() -> new ClusterBackup(
-                                    cluster.getClient(),
-                                    clusterDirectory.readConfig(),
-                                    directory.resolve("backup"),
-                                    causes::add)
-                            .takeBackup(Duration.ofSeconds(8)))
-                    .as(() -> "retries: " + causes)
+            assertThatThrownBy(() -> takeBackup(cluster, _ -> {}, Duration.ofSeconds(8)))
                     .isInstanceOf(AustralisException.class);
         }
     }
 
+    @Test
+    void repairedRecordIsTakenWhileItsPeerIsDown() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 3);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+            sendRows(cluster);
+            waitForCheckpoints(cluster);
+            List<String> replicas = cluster.getClient().describeQuery("q").outputNodes();
+            Path dataDirectory = clusterDirectory.getDataDirectory(replicas.getFirst());
+            damageFile(dataDirectory, ".*/stable/.*\\.log");
+            TestCluster.waitUntil(
+                    () -> findFile(dataDirectory, ".*/stable/0+[1-9]_.*\\.log").isPresent());
+            waitForCheckpoints(cluster);
+            cluster.stopNode(replicas.getLast());
+
+            takeBackup(cluster, _ -> {});
+        }
+
+        assertRestoresAllRows(clusterDirectory);
+    }
+
+    /** The rows arrive after the drop, so they are in the backup but not in the record. */
+    @Test
+    void backupJustAfterADropRestoresNoLaterRows() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 1);
+        long expectedRowCount;
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+            cluster.getClient().executeSql("DROP QUERY q");
+            submitRows(cluster);
+            takeBackup(cluster, _ -> {});
+            expectedRowCount = countRowsUntilDrop(cluster);
+        }
+
+        try (TestCluster cluster = restoreCluster(clusterDirectory)) {
+            assertThat(countRowsUntilDrop(cluster)).isLessThanOrEqualTo(expectedRowCount);
+        }
+    }
+
+    private static long countRowsUntilDrop(TestCluster cluster) {
+        long rowCount = 0;
+        try (Subscriber subscriber = cluster.getClient().subscribe("q", Timestamps.BEGINNING)) {
+            while (true) {
+                if (subscriber.next() instanceof QueryEvent.Stable stable) {
+                    rowCount += stable.rows().rowCount();
+                }
+            }
+        } catch (AustralisException exception) {
+            assertThat(exception).hasMessageContaining("dropped");
+            return rowCount;
+        }
+    }
+
+    private static void waitForCheckpoints(TestCluster cluster) {
+        TestCluster.waitUntil(() -> cluster.getClient().getStatus("q").queries().getFirst().fragments().stream()
+                .allMatch(fragment -> fragment.checkpointTime() == END));
+    }
+
+    private static Optional<Path> findFile(Path dataDirectory, String pathPattern) {
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            return paths.filter(path -> path.toString().matches(pathPattern)).findFirst();
+        } catch (IOException | UncheckedIOException _) {
+            // The node has renamed a file during the listing.
+            return Optional.empty();
+        }
+    }
+
     private static void damageFile(Path dataDirectory, String pathPattern) throws IOException {
-        try (Stream<Path> paths = Files.walk(dataDirectory);
-                RandomAccessFile file = new RandomAccessFile(
-                        paths.filter(path -> path.toString().matches(pathPattern))
-                                .findFirst()
-                                .orElseThrow()
-                                .toFile(),
-                        "rw")) {
+        TestCluster.waitUntil(() -> findFile(dataDirectory, pathPattern).isPresent());
+        try (RandomAccessFile file = new RandomAccessFile(
+                findFile(dataDirectory, pathPattern).orElseThrow().toFile(), "rw")) {
             file.seek(file.length() / 2);
             file.writeBytes("damage");
         }
@@ -186,15 +234,19 @@ class BackupAttemptTest {
     }
 
     private static void sendRows(TestCluster cluster) {
+        submitRows(cluster);
+        TestCluster.waitUntil(() -> cluster.getClient().getStatus().queries().stream()
+                .flatMap(query -> query.fragments().stream())
+                .allMatch(fragment -> fragment.stableFrontier() == END));
+    }
+
+    private static void submitRows(TestCluster cluster) {
         try (Source source = cluster.getClient().openSource("t")) {
             RowBuffer rows = new RowBuffer(source.getDefinition());
             IntStream.range(0, ROW_COUNT).forEach(row -> rows.appendRow(START.plusMillis(row), row));
             var _ = source.send(List.of("s"), Timestamps.BEGINNING, END, rows.takeRows());
             source.flush();
         }
-        TestCluster.waitUntil(() -> cluster.getClient().getStatus().queries().stream()
-                .flatMap(query -> query.fragments().stream())
-                .allMatch(fragment -> fragment.stableFrontier() == END));
     }
 
     private void assertRestoresAllRows(ClusterDirectory clusterDirectory) throws Exception {
@@ -223,12 +275,16 @@ class BackupAttemptTest {
     }
 
     private void takeBackup(TestCluster cluster, Consumer<String> retryListener) throws Exception {
+        takeBackup(cluster, retryListener, Duration.ofSeconds(50));
+    }
+
+    private void takeBackup(TestCluster cluster, Consumer<String> retryListener, Duration timeout) throws Exception {
         new ClusterBackup(
                         cluster.getClient(),
                         cluster.getDirectory().readConfig(),
                         directory.resolve("backup"),
                         retryListener)
-                .takeBackup(Duration.ofSeconds(50));
+                .takeBackup(timeout);
     }
 
     private TestCluster restoreCluster(ClusterDirectory clusterDirectory) throws Exception {

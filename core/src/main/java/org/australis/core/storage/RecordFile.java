@@ -115,7 +115,11 @@ public final class RecordFile {
 
     /** Opens an existing file to read its intact records, also if its header is damaged. Do not append to it or sync it. */
     public static RecordFile openForSalvage(Storage storage, String path, FileFormat format) {
-        Storage.File file = storage.open(path);
+        return openForSalvage(storage.open(path), path, format);
+    }
+
+    /** Like {@link #openForSalvage(Storage, String, FileFormat)}, on an open {@code file}. */
+    public static RecordFile openForSalvage(Storage.File file, String path, FileFormat format) {
         try {
             FileHeader header = FileHeader.tryRead(file);
             if (header == null) {

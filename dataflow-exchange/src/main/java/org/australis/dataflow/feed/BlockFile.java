@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.australis.core.AustralisException;
@@ -279,16 +280,12 @@ final class BlockFile {
         }
         RecordFile file = RecordFile.openForSalvage(storage, path, FileFormats.OUTPUT_LOG);
         try {
-            scanPosition = Math.max(scanPosition, file.getFirstPosition());
-            while (scanPosition < file.size() && getIndexedEnd() <= time) {
-                ChunkedBytes payload = file.tryReadChunks(scanPosition);
-                if (payload != null && mayBeNextBlock(new WireReader(payload))) {
-                    addToIndex(scanPosition, decodeBlock(payload));
-                    scanPosition += RecordFile.RECORD_OVERHEAD_BYTES + payload.getSize();
-                } else {
-                    scanPosition = file.findNextRecord(scanPosition, this::mayBeNextBlock);
-                }
-            }
+            scanPosition = scanBlocks(
+                    file,
+                    Math.max(scanPosition, file.getFirstPosition()),
+                    getIndexedEnd(),
+                    time,
+                    (block, position) -> addToIndex(position, block));
             scanPosition = scanPosition < file.size() ? scanPosition : FULLY_INDEXED;
         } catch (AustralisException | UncheckedIOException exception) {
             LOG.error("Quarantining {} from byte {}: {}", path, scanPosition, exception.getMessage());
@@ -298,15 +295,34 @@ final class BlockFile {
         }
     }
 
+    /**
+     * Passes the intact blocks from {@code startPosition} on to {@code visitor}, with their positions, up to the first that ends after
+     * {@code time}. Returns the position after them. {@code previousEnd} is the end of the block before them.
+     */
+    static long scanBlocks(
+            RecordFile file, long startPosition, long previousEnd, long time, ObjLongConsumer<List<Segment>> visitor) {
+        long position = startPosition;
+        for (long end = previousEnd; position < file.size() && end <= time; ) {
+            long minStart = end;
+            ChunkedBytes payload = file.tryReadChunks(position);
+            if (payload != null && mayBeNextBlock(new WireReader(payload), minStart)) {
+                List<Segment> block = decodeBlock(payload);
+                visitor.accept(block, position);
+                end = block.getLast().to();
+                position += RecordFile.RECORD_OVERHEAD_BYTES + payload.getSize();
+            } else {
+                position = file.findNextRecord(position, candidate -> mayBeNextBlock(candidate, minStart));
+            }
+        }
+        return position;
+    }
+
     /** Tests the segment count, and the span and the empty list of missing input that begin the first segment. */
-    private boolean mayBeNextBlock(WireReader payload) {
+    private static boolean mayBeNextBlock(WireReader payload, long minStart) {
         try {
             int segmentCount = payload.readVarInt();
             long start = payload.readLong();
-            return segmentCount > 0
-                    && start >= getIndexedEnd()
-                    && payload.readLong() > start
-                    && payload.readByte() == 0;
+            return segmentCount > 0 && start >= minStart && payload.readLong() > start && payload.readByte() == 0;
         } catch (AustralisException _) {
             return false;
         }

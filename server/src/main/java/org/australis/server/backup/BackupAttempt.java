@@ -7,15 +7,16 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogImage;
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
-import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Timestamps;
 import org.australis.server.backup.BackupMethods.Capture;
 import org.australis.server.backup.BackupMethods.CaptureRequest;
@@ -61,6 +62,7 @@ final class BackupAttempt {
                 .forEach(catalogNodes::add);
         CatalogImage earlierImage = downloadCatalog().image();
         catalogIdCheck.accept(earlierImage.catalogId());
+        requireResolvedDrops(earlierImage);
         Map<String, List<Capture>> capturesByNode = captureFiles(earlierImage);
         StoredCatalog catalog = downloadCatalog();
         if (!catalog.image().hasSameDefinitions(earlierImage)) {
@@ -69,9 +71,15 @@ final class BackupAttempt {
         capturesByNode.values().stream()
                 .flatMap(List::stream)
                 .forEach(capture -> requireResolvedFences(capture, catalog.image()));
+        FileVerifier verifier = new FileVerifier(blocks, downloader.listPreviousFiles(), faults);
         List<StoredFile> files = ConcurrentTasks.mapAll(
-                        List.copyOf(sessions.getReports().keySet()),
-                        node -> verifyFiles(node, downloadFiles(node, capturesByNode.getOrDefault(node, List.of()))))
+                        List.copyOf(new TreeMap<>(sessions.getReports()).entrySet()), report -> {
+                            String node = report.getKey();
+                            List<StoredFile> nodeFiles =
+                                    downloadFiles(node, capturesByNode.getOrDefault(node, List.of()));
+                            verifier.verifyFiles(node, report.getValue().fragments(), nodeFiles);
+                            return nodeFiles;
+                        })
                 .stream()
                 .flatMap(List::stream)
                 .toList();
@@ -117,6 +125,17 @@ final class BackupAttempt {
         });
     }
 
+    /**
+     * Restored replicas cannot tell where a dropped record had ended, so a fence would end it after all restored input. That is a
+     * prefix of the lost record only if the lost cluster needed a fence too.
+     */
+    private static void requireResolvedDrops(CatalogImage image) {
+        if (image.state().list(DrainEntry.KIND).stream()
+                .anyMatch(drain -> !drain.isEndFinal() && !drain.needsFence())) {
+            throw BackupMethods.createRetryError("the record of a dropped query has not ended yet");
+        }
+    }
+
     private List<StoredFile> downloadFiles(String node, List<Capture> captures) {
         List<SourceFile> sourceFiles =
                 captures.stream().flatMap(capture -> capture.files().stream()).toList();
@@ -134,33 +153,6 @@ final class BackupAttempt {
         } finally {
             sessions.closeSession(node);
         }
-    }
-
-    /**
-     * Returns {@code files} unless one fails its own checksums. A damaged block stays in an output file after its repair, so
-     * such a file is accepted if its replica is selected again, because all have damage, unless it would replace an intact one.
-     */
-    private List<StoredFile> verifyFiles(String node, List<StoredFile> files) {
-        List<String> refusedPaths = new ArrayList<>();
-        for (StoredFile file : files) {
-            if (!RecordFile.isIntact(new StoredFileReader(blocks, file))
-                    && (faults.recordDamage(node, file.path())
-                            || !file.path().contains("/stable/")
-                            || hasIntactPredecessor(file))) {
-                refusedPaths.add(file.path());
-            }
-        }
-        if (!refusedPaths.isEmpty()) {
-            throw BackupMethods.createRetryError(node + " has damage in " + String.join(", ", refusedPaths));
-        }
-        return files;
-    }
-
-    private boolean hasIntactPredecessor(StoredFile file) {
-        return downloader.listPreviousFiles().stream()
-                .anyMatch(previous -> previous.path().equals(file.path())
-                        && previous.blockHashes().stream().allMatch(blocks::hasIntactBlock)
-                        && RecordFile.isIntact(new StoredFileReader(blocks, previous)));
     }
 
     private StoredCatalog downloadCatalog() {

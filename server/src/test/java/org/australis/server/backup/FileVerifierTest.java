@@ -1,0 +1,123 @@
+package org.australis.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Storage;
+import org.australis.core.storage.FileFormats;
+import org.australis.core.storage.RecordFile;
+import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.feed.Segment;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.feed.FeedState;
+import org.australis.server.backup.Manifest.StoredFile;
+import org.australis.testkit.SimulatedProcess;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A record covers the times 0 to 3, with one block for each. */
+class FileVerifierTest {
+    private static final String DIRECTORY = "fragments/1-0-0/output-0/stable/";
+    private static final String OPEN_NAME = "000000000000.log";
+    private static final String SEALED_NAME = "000000000000_0_3.log";
+    private static final int NO_DAMAGE = -1;
+    private static final List<FragmentStatus> REPLICAS = List.of(new FragmentStatus(
+            1,
+            0,
+            0,
+            "n0",
+            FeedState.STABLE,
+            3,
+            3,
+            3,
+            0,
+            List.of(),
+            0,
+            0,
+            "",
+            false,
+            true,
+            false,
+            null,
+            new ClusterStatus.Cost(0, 0, null)));
+
+    private final Storage storage = createStorage();
+    private final CopyFaults faults = new CopyFaults();
+
+    @TempDir
+    Path backupDirectory;
+
+    @ParameterizedTest
+    @CsvSource({OPEN_NAME + ", 0", OPEN_NAME + ", 2", SEALED_NAME + ", 0", SEALED_NAME + ", 1", SEALED_NAME + ", 2"})
+    void damagedBlockNeverReplacesItsIntactCopy(String name, int damagedTime) {
+        List<StoredFile> previous = List.of(storeFile(OPEN_NAME, 0, 3, NO_DAMAGE));
+        List<StoredFile> files = List.of(storeFile(name, 0, 3, damagedTime));
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(() -> verifyFiles(previous, files)).hasMessageContaining(name);
+        }
+    }
+
+    @Test
+    void damagedBlockThatNoCopyHasIsTakenAtTheSecondAttempt() {
+        List<StoredFile> previous = List.of(storeFile(OPEN_NAME, 0, 2, NO_DAMAGE));
+        List<StoredFile> files = List.of(storeFile(OPEN_NAME, 0, 3, 2));
+
+        assertThatThrownBy(() -> verifyFiles(previous, files)).hasMessageContaining("has damage");
+        assertThatCode(() -> verifyFiles(previous, files)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void repairedBlockIsNoDamage(int damagedTime) {
+        List<StoredFile> previous = List.of(storeFile(OPEN_NAME, 0, 3, NO_DAMAGE));
+        List<StoredFile> files = List.of(
+                storeFile(OPEN_NAME, 0, 3, damagedTime),
+                storeFile("000000000001.repair", damagedTime, damagedTime + 1, NO_DAMAGE));
+
+        assertThatCode(() -> verifyFiles(previous, files)).doesNotThrowAnyException();
+    }
+
+    private static Storage createStorage() {
+        SimulatedProcess process = new SimulatedWorld(1).addProcess("n0", "r1");
+        process.start(_ -> {});
+        return process.getEnvironment().storage();
+    }
+
+    private void verifyFiles(List<StoredFile> previous, List<StoredFile> files) {
+        new FileVerifier(new BlockStore(backupDirectory), previous, faults).verifyFiles("n0", REPLICAS, files);
+    }
+
+    private StoredFile storeFile(String name, int from, int to, int damagedTime) {
+        storage.delete(name);
+        RecordFile records = RecordFile.open(storage, name, FileFormats.OUTPUT_LOG);
+        long damagedEnd = 0;
+        for (int time = from; time < to; time++) {
+            WireWriter payload = new WireWriter();
+            payload.writeList(
+                    List.of(Segment.create(time, time + 1, Batch.EMPTY, List.of())),
+                    (writer, segment) -> segment.write(writer));
+            records.append(payload.toChunks());
+            damagedEnd = time == damagedTime ? records.size() : damagedEnd;
+        }
+        byte[] bytes = new byte[Math.toIntExact(records.size())];
+        records.close();
+        Storage.File file = storage.open(name);
+        file.read(0, bytes, 0, bytes.length);
+        file.close();
+        if (damagedTime != NO_DAMAGE) {
+            bytes[Math.toIntExact(damagedEnd - 1)] ^= 1;
+        }
+        String hash = BlockStore.computeHash(bytes);
+        new BlockStore(backupDirectory).writeBlock(hash, bytes);
+        return new StoredFile(DIRECTORY + name, bytes.length, hash, List.of(hash));
+    }
+}
