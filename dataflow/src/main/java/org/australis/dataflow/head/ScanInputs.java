@@ -43,7 +43,11 @@ final class ScanInputs {
                 @Override
                 public void onLiveSpan(BitSet tableStreams, long from, long to, long originNanos) {
                     if (!versionPorts.get(port)) {
-                        listener.onLiveSpan(getIndex().convertFromTable(port, tableStreams), from, to, originNanos);
+                        listener.onLiveSpan(
+                                getIndex().addOtherPorts(getIndex().convertFromTable(port, tableStreams)),
+                                from,
+                                to,
+                                originNanos);
                     }
                     listener.onChange();
                 }
@@ -120,7 +124,11 @@ final class ScanInputs {
                 }
             }
         }
-        return new LaneInput.Coverage(to, StreamSets.computeUnion(unbuffered, unavailable), unavailable);
+        // Output that has a stream in one scan of a table and lacks it in another is the result over no input.
+        return new LaneInput.Coverage(
+                to,
+                index.addOtherPorts(StreamSets.computeUnion(unbuffered, unavailable)),
+                index.addOtherPorts(unavailable));
     }
 
     /** Returns the start of each added site that only a member's catalog lists, if a step up to {@code limit} lacks unknown streams. */

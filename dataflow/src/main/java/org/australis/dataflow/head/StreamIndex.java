@@ -32,6 +32,7 @@ final class StreamIndex {
 
     private final List<Integer> scansByPort;
     private final long membershipVersion;
+    private final boolean hasRepeatedTable;
     private final List<Region> regions = new ArrayList<>();
     private final List<BitSet> portStreams = new ArrayList<>();
     private final List<List<TableEntry.Stream>> tableStreamsByPort = new ArrayList<>();
@@ -64,6 +65,7 @@ final class StreamIndex {
             wordOffsets[port + 1] = wordOffsets[port]
                     + Math.ceilDiv(tableStreamsByPort.get(port).size(), Long.SIZE);
         }
+        hasRepeatedTable = Set.copyOf(tables).size() < portCount;
         for (int port = 0; port < portCount; port++) {
             streams.or(convertFromTable(port, streamsByPort.get(port)));
             QueryStreams.Scan scan = query.getStreams().scans().get(scansByPort.get(port));
@@ -178,6 +180,20 @@ final class StreamIndex {
         return indexes.isEmpty()
                 ? indexes
                 : indexes.get(wordOffsets[port] * Long.SIZE, wordOffsets[port + 1] * Long.SIZE);
+    }
+
+    /** Returns {@code indexes}, and those of the same streams at the other ports that read their tables. */
+    BitSet addOtherPorts(BitSet indexes) {
+        BitSet result = indexes;
+        for (int port = 0; hasRepeatedTable && !indexes.isEmpty() && port < tables.size(); port++) {
+            for (int other = 0; other < tables.size(); other++) {
+                if (other != port && tables.get(other).equals(tables.get(port))) {
+                    result = StreamSets.computeUnion(
+                            result, selectPort(other, convertFromTable(other, convertToTable(port, indexes))));
+                }
+            }
+        }
+        return result;
     }
 
     /** Converts indexes of {@code previous}, which has a subset of the streams. */

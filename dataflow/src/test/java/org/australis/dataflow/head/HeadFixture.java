@@ -5,6 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
+import org.australis.dataflow.input.ScanReader;
 import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.EncodedBucket;
@@ -141,6 +143,16 @@ final class HeadFixture implements StageOutput {
                 this,
                 new ScanErrorCounter());
         context.ticker().addListener(driver::updateLanes);
+    }
+
+    /** Returns inputs that read the table at two ports, one with each of {@code readers}. */
+    ScanInputs createInputs(List<InMemoryScanReader> readers, ScanReader.Listener listener) {
+        Iterator<InMemoryScanReader> iterator = readers.iterator();
+        return new ScanInputs(
+                (_, _, portListener) -> iterator.next().reopen(catalog.table.streams(), portListener),
+                query,
+                List.of(0, 0),
+                listener);
     }
 
     LaneDriver getDriver() {
