@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
@@ -66,5 +70,48 @@ class IncomparableVersionsTest {
                         .toList())
                 .containsExactlyInAnyOrder(List.of("r1", "r2"), List.of("r3", "r4"));
         simulation.verify();
+    }
+
+    /** The cut-off chain has only its own region's site, whose source also reaches the other chain. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void chainWithMoreInputSuppliesTheOutputOfSeveralStages(int site) {
+        QuerySpec query = QuerySpec.of(QueryTemplate.PIPELINE, "placement = 'staged'", "regions = 'r2,r4'");
+        Topology topology = new Topology(5, 2, 1);
+        Simulation simulation = new Simulation(1, topology, List.of(query));
+        String region = "r" + (site + 1);
+        Map<Boolean, List<String>> nodes = topology.createConfig().nodes().stream()
+                .collect(Collectors.partitioningBy(
+                        node -> node.region().equals(region),
+                        Collectors.mapping(ClusterConfig.Node::name, Collectors.toList())));
+        simulation.getNetwork().split(nodes.get(true), nodes.get(false));
+        simulation.getSource(4).setSilent(true);
+        simulation.runFor(15 * SECOND);
+
+        long end = simulation.getEventTime() - 3 * SECOND;
+        for (long time = end - 4 * SECOND; time < end; time += SECOND / 2) {
+            assertThat(listAbsentRegions(simulation.getSubscriber(query, "r1"), time))
+                    .containsExactly(List.of("r5"));
+        }
+        simulation.verify();
+    }
+
+    /** Returns what each version of the last event for {@code time} lacks. */
+    private static List<List<String>> listAbsentRegions(SubscriberHistory subscriber, long time) {
+        return subscriber.getReceipts().reversed().stream()
+                .flatMap(receipt -> receipt.event() instanceof QueryEvent.Tentative event
+                                && event.from() <= time
+                                && time < event.to()
+                        ? Stream.of(event)
+                        : Stream.empty())
+                .findFirst()
+                .orElseThrow()
+                .versions()
+                .stream()
+                .map(version -> version.missing().stream()
+                        .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
+                        .map(MissingInput::region)
+                        .toList())
+                .toList();
     }
 }
