@@ -1,9 +1,14 @@
 # N840: a requested tree lacks earlier input
 
-Status: open
+Status: open only for an unbounded lookback while a fragment is unreachable
 
 - **Found by** a developer, a model, while designing [lane trees](../lane-trees.md). It is what remains of N202.
-- **Symptom.** With a lookback over 15 s, tentative rows lack all input that is more than 7.5 s older than the request. Their label says so.
-- **Cause.** A stage that has lost a tree's events, or must omit a producer, can only start from empty state. Without omissions, a tree with a stable root restores the history if the outage lasts.
-- **Fix.** Not attempted. A stage could copy the lanes of its peer, and keep its state without a producer if no lookback follows another.
-- **Test.** `LaneTreeTest.historyIsKeptWhileBothReplicasOfAStageRestartInALongOutage` is expected to fail.
+- **Symptom.** With a lookback over 15 s, tentative rows lacked all input that was more than 7.5 s older than the request. Their label said so.
+- **Cause.** A stage that has lost a tree's events, or must omit a producer, can only start from empty state. A replica that had restarted stayed without the history until its peer was lost too, so a rolling restart in an outage always lost it.
+- **Fix.** A replica of any stage reports the trees that it can no longer join, and their heads start successors at once. A tree that has omitted a fragment for 3 s gets a successor whose empty root is one lookback earlier.
+- **Rejected.** Copying the lanes of a peer needs a new state transfer, and the ingest logs already have the history. A stable root without a producer does not exist: the other partitions' stable lanes run on, and later stages would mix rows with and without it.
+- **Remaining.** For an unbounded lookback, that successor would read all that the tables retain, through every stage, so none is started. A temporal join would need only its versions, but the plan has one lookback for both of its inputs.
+  As with restarted heads of a single fragment, if all replicas lose their state before a successor has caught up, rows lack the history until it has.
+- **Cost.** In an outage, each restart makes the heads of such a query read the outage again. `Demand` has a further list, within protocol 6.
+- **Tests.** `LaneTreeTest.historyIsKeptWhileBothReplicasOfAStageRestartInALongOutage`, `LongLookbackTest.rollingRestartKeepsTheVersions` and `otherPartitionsGetTheirHistoryWhileAFragmentIsUnreachable`.
+  `otherPartitionsGetAnUnboundedHistoryWhileAFragmentIsUnreachable` is expected to fail.

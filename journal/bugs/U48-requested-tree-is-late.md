@@ -1,9 +1,12 @@
 # U48: the first rows after the loss of a fragment can be late
 
-Status: open
+Status: fixed
 
-- **Found by** an audit of the journal by a model. It is now reproduced in the simulation.
-- **Symptom.** With eight scattered stages and round trips of 230 ms between all regions, the first rows after both replicas of a partition died took 3.55 s against a bound of 3 s. With 100 ms they took 2.1 s.
-- **Cause.** The last stage requests a tree only after the deadline, and `DelayBudget` reserves one way through the chain.
-- **Fix.** Not made. Reserving the way back would shorten the deadline of every staged query, and refuse bounds that are accepted now, for a fault that needs all replicas of a fragment.
-- **Test.** `RequestedTreeDelayTest.firstRowsMeetTheirBoundOverLongLinks` is expected to fail.
+- **Found by** an audit of the journal by a model, and reproduced in the simulation.
+- **Symptom.** With eight scattered stages and round trips of 230 ms between all regions, the first rows after both replicas of a partition died took 3.55 s against a bound of 3 s.
+- **Cause.** The loss travelled to the last stage, its request back to the head, and the tree forward again. `DelayBudget` reserves one way through the chain.
+- **Fix.** The stage that has lost the producer requests the tree itself, a tenth of `max_delay` later.
+- **Rejected.** Reserving the way back would shorten the deadline of every staged query, and refuse bounds that are accepted now.
+- **Remaining.** If a late stage of such a chain loses its producer, the request still crosses the stages before it.
+- **Cost.** If no last stage can use that tree, it runs for 1.5 s.
+- **Test.** `RequestedTreeDelayTest.firstRowsMeetTheirBoundOverLongLinks`.

@@ -22,7 +22,6 @@ import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of docs/lane-protocol.md that keep the history of tentative output, and that end its work. */
 class LaneTreeTest {
@@ -44,7 +43,6 @@ class LaneTreeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N840", withExceptions = AssertionError.class)
     void historyIsKeptWhileBothReplicasOfAStageRestartInALongOutage() {
         assertThat(listNewestAbsentInput(restartStageInLongOutage())).containsExactly(String.valueOf(SILENT_SITE));
     }

@@ -13,7 +13,6 @@ import org.australis.core.io.Futures;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both replicas of one partition of the first of eight stages die, so the last stage must request a tree without it. */
 class RequestedTreeDelayTest {
@@ -30,7 +29,6 @@ class RequestedTreeDelayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "U48", withExceptions = AssertionError.class)
     void firstRowsMeetTheirBoundOverLongLinks() {
         assertThat(measureMaxDelay(230 * MILLISECOND, true)).isLessThanOrEqualTo(MAX_DELAY);
     }

@@ -16,7 +16,6 @@ import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fresh tentative rows have the earlier input that is reachable. Streams 1 and 2 send readings, and stream 3 markers or versions. */
 class TentativeHistoryTest {
@@ -51,19 +50,12 @@ class TentativeHistoryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 5", "2, 5", "1, 40"})
+    @CsvSource({"1, 5", "2, 5", "1, 40", "2, 40"})
     void temporalJoinGetsNewVersionsWhileTheyLag(int parallelism, int lagSeconds) {
         assertThat(findVersionAge(parallelism, lagSeconds)).isLessThan(2 * lagSeconds + 10);
     }
 
     @Test
-    @ExpectedToFail(value = "N2303", withExceptions = AssertionError.class)
-    void temporalJoinOfSeveralFragmentsGetsNewVersionsThatLagByOverTheHorizon() {
-        assertThat(findVersionAge(2, 40)).isLessThan(2 * 40 + 10);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N2440", withExceptions = AssertionError.class)
     void temporalJoinGetsLaggingVersionsWhileAnotherSiteIsSilent() {
         createCatalogue();
         script.createStream(ScriptedCluster.READINGS, 2);

@@ -1,6 +1,9 @@
 package org.australis.dataflow.chain;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.step.LoopBudget;
@@ -41,6 +44,13 @@ record ChainContext(
     int findChain(PlanFragment replicatedFragment, String node) {
         return query.getReplicas(replicatedFragment.stage(), replicatedFragment.partition())
                 .indexOf(node);
+    }
+
+    /** Returns at most one of {@code routes}. All replicas choose the same head, and so share a tree. */
+    List<Route> selectPreferredRoute(Stream<Route> routes) {
+        return routes.sorted(Comparator.comparing(Route::headFragment).thenComparingInt(this::findChain))
+                .limit(1)
+                .toList();
     }
 
     boolean isOwnChain(Route route) {

@@ -99,6 +99,16 @@ final class ChainInputs {
         return summary;
     }
 
+    /** Returns the viable trees of the senders that no sender can continue for this replica, in ascending order. */
+    List<Long> listExpiredTreeIds() {
+        return receivers.stream()
+                .flatMap(receiver -> receiver.getOffer().viableTreeIds().stream())
+                .filter(id -> !getSummary().offeredTreeIds().contains(id))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** Returns the fragments from each of which this replica needs every event of {@code tree}. */
     List<PlanFragment> listSenders(LaneTree tree) {
         Route route = tree.route();

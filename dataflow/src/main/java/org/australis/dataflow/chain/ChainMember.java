@@ -32,6 +32,7 @@ public final class ChainMember {
     private final WakeupTimer offerTimer;
     private final DemandRule demandRule;
     private final EarlyRequestRule earlyRequestRule;
+    private final LostTreeRule lostTreeRule;
     private final Stopwatch producerDivision;
 
     /** Null except in the last stage. */
@@ -42,7 +43,7 @@ public final class ChainMember {
     private LaneMessage.Offer stageOffer = LaneMessage.Offer.NONE;
 
     private LocalReplica.Condition condition =
-            new LocalReplica.Condition(Timeliness.BLOCKED, true, false, false, false);
+            new LocalReplica.Condition(Timeliness.BLOCKED, true, false, false, false, false);
     private long nextTimeoutCheckNanos;
     private long nextOfferNanos = Long.MIN_VALUE;
 
@@ -65,13 +66,12 @@ public final class ChainMember {
         head = new HeadRole(context, replica, headSender);
         result = context.isLastStage() ? new HeldOutput(context) : null;
         earlyRequestRule = new EarlyRequestRule(context);
+        lostTreeRule = new LostTreeRule(context);
         producerDivision = new Stopwatch(context);
         offerTimer = new WakeupTimer(context.endpoint().environment(), this::requestUpdate);
         demandRule = new DemandRule(
                 context,
-                tree -> Objects.requireNonNull(followers.get(tree.id()))
-                        .getLanes()
-                        .getFrontier());
+                tree -> Objects.requireNonNull(followers.get(tree.id())).getLanes());
     }
 
     /** Connects to the replicas that the catalog lists. */
@@ -248,12 +248,22 @@ public final class ChainMember {
 
         stageOffer = new LaneMessage.Offer(
                 findTimeliness(routes, stableFrontier),
+                condition.hasSteadyLag()
+                        || inputs.getReceivers().stream()
+                                .anyMatch(receiver -> receiver.getOffer().hasSteadyLag()),
                 routes,
                 listTrees(follower -> !follower.hasEnded()),
                 viableTrees.stream().map(LaneTree::id).toList());
         LaneMessage.Demand newDemand = result == null
                 ? earlyRequestRule.computeDemand(consumerDemand, inputs.getSummary())
                 : demandRule.computeDemand(stageOffer, viableTrees, lateTrees, stableFrontier);
+        boolean hasHistory = isCurrent()
+                || listTrees(follower ->
+                                follower.isViable() && !follower.getLanes().isCatchingUp())
+                        .stream()
+                        .anyMatch(LaneTree::hasStableRoot);
+        newDemand = newDemand.addDemand(
+                lostTreeRule.computeDemand(hasHistory, inputs, listTrees(TreeFollower::hasMissedRoot)));
         // After a fault, the routes of the producers return one by one.
         if (producerDivision.checkDuration(inputs.getSummary().hasDividedProducers(), context.getSlackNanos())) {
             newDemand = newDemand.addDemand(LaneMessage.Demand.ALL_TREES);

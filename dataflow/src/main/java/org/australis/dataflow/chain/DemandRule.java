@@ -1,14 +1,13 @@
 package org.australis.dataflow.chain;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.australis.core.time.Timestamps;
 
 /** Decides which trees a replica of the last stage uses, and when it requests another. */
 final class DemandRule {
     private final ChainContext context;
-    private final ToLongFunction<LaneTree> frontierGetter;
+    private final Function<LaneTree, FollowedLanes> lanesGetter;
     private final long periodNanos;
     private final boolean hasLongLookback;
     private final SlowdownDetector slowdown;
@@ -16,6 +15,7 @@ final class DemandRule {
     private final Stopwatch candidateAge;
     private final Stopwatch routeAge;
     private final Stopwatch missingHistory;
+    private final Stopwatch standstill;
 
     /** Whether it has needed a tree with a stable root since it was last current. */
     private boolean hasLackedHistory;
@@ -25,9 +25,8 @@ final class DemandRule {
     private long reportedFrontier = Timestamps.BEGINNING;
     private long nextReportNanos = Long.MIN_VALUE;
 
-    /** {@code frontierGetter} returns the end of the newest output of a tree. */
-    DemandRule(ChainContext context, ToLongFunction<LaneTree> frontierGetter) {
-        this.frontierGetter = frontierGetter;
+    DemandRule(ChainContext context, Function<LaneTree, FollowedLanes> lanesGetter) {
+        this.lanesGetter = lanesGetter;
         this.context = context;
         periodNanos = context.endpoint().timeouts().sessionTimeoutNanos();
         slowdown = new SlowdownDetector(periodNanos);
@@ -35,6 +34,7 @@ final class DemandRule {
         candidateAge = new Stopwatch(context);
         routeAge = new Stopwatch(context);
         missingHistory = new Stopwatch(context);
+        standstill = new Stopwatch(context);
         hasLongLookback = context.hasLongLookback();
     }
 
@@ -44,18 +44,17 @@ final class DemandRule {
         List<Route> routes = offer.routes();
         List<LaneTree> advancingTrees =
                 viableTrees.stream().filter(tree -> tree.hasActiveHead(routes)).toList();
-        boolean isSlow = slowdown.checkSlowdown(offer.timeliness(), stableFrontier, context.getNowNanos());
+        // Output that follows a lagging source would never end a slowdown by becoming current.
+        boolean isSlow = slowdown.checkSlowdown(offer.timeliness(), stableFrontier, context.getNowNanos())
+                && !offer.hasSteadyLag();
         boolean isBlocked =
                 blockage.checkDuration(offer.timeliness() == Timeliness.BLOCKED && !isSlow, context.getSlackNanos());
 
-        // All replicas choose the same head, and so share a tree.
-        List<Route> candidates = routes.stream()
+        List<Route> candidates = context.selectPreferredRoute(routes.stream()
                 .filter(route -> isBlocked && route.isMinimalAmong(routes))
-                .filter(route ->
-                        advancingTrees.stream().noneMatch(tree -> tree.route().coversRoute(route)))
-                .sorted(Comparator.comparing(Route::headFragment).thenComparingInt(context::findChain))
-                .limit(1)
-                .toList();
+                .filter(route -> advancingTrees.stream()
+                        .noneMatch(tree -> tree.route().coversRoute(route)
+                                && !lanesGetter.apply(tree).isCatchingUp())));
         // A route that has just appeared may not have arrived through all producers yet.
         boolean isSettled = candidateAge.checkDuration(candidates.equals(lastCandidates), context.getSlackNanos());
         lastCandidates = candidates;
@@ -67,15 +66,15 @@ final class DemandRule {
                 .filter(route -> isSettled || (route.isComplete() && (hasOldRoute || context.findChain(route) == 0)))
                 .toList();
         boolean isLate = offer.timeliness() != Timeliness.CURRENT;
-        boolean needsHistory = missingHistory.checkDuration(
-                hasLongLookback
-                        && isBlocked
-                        && stableFrontier == lastStableFrontier
-                        && routes.stream().anyMatch(Route::isComplete)
-                        && advancingTrees.stream().noneMatch(LaneTree::hasStableRoot),
-                periodNanos);
+        boolean lacksHistory = hasLongLookback
+                && isBlocked
+                && routes.stream().anyMatch(Route::isComplete)
+                && advancingTrees.stream().noneMatch(LaneTree::hasStableRoot);
+        boolean needsHistory = missingHistory.checkDuration(lacksHistory, periodNanos);
+        boolean isStandingStill =
+                standstill.checkDuration(lacksHistory && stableFrontier == lastStableFrontier, periodNanos);
         lastStableFrontier = stableFrontier;
-        hasLackedHistory = isLate && (hasLackedHistory || needsHistory);
+        hasLackedHistory = isLate && (hasLackedHistory || isStandingStill);
         if (isLate && context.getNowNanos() >= nextReportNanos) {
             nextReportNanos = context.getNowNanos() + periodNanos / 3;
             reportedFrontier = Timestamps.add(stableFrontier, 1);
@@ -90,6 +89,7 @@ final class DemandRule {
                         .filter(tree -> !lateTrees.contains(tree))
                         .map(LaneTree::id)
                         .toList(),
+                List.of(),
                 requests,
                 hasLackedHistory,
                 needsHistory,
@@ -100,6 +100,8 @@ final class DemandRule {
     /** A new tree first warms up, and meanwhile the output of the previous one must continue. */
     private boolean canReplace(LaneTree replacement, LaneTree tree) {
         return replacement.supersedesTree(tree)
-                && frontierGetter.applyAsLong(replacement) >= frontierGetter.applyAsLong(tree);
+                && !lanesGetter.apply(replacement).isCatchingUp()
+                && lanesGetter.apply(replacement).getFrontier()
+                        >= lanesGetter.apply(tree).getFrontier();
     }
 }

@@ -1,9 +1,10 @@
 package org.australis.dataflow.chain;
 
+import java.util.Collections;
 import java.util.List;
 
 /**
- * Decides when a stage before the last requests a tree. After a chain was broken, the last stage will request one, but the route and
+ * Decides when a stage before the last requests a tree. After a chain was broken or has lost a fragment, the last stage will request one, but the route and
  * that request would each have to cross all stages first.
  */
 final class EarlyRequestRule {
@@ -17,14 +18,41 @@ final class EarlyRequestRule {
     /** Whether the route has returned after so long that the events of a tree may have expired. */
     private boolean hasReturned;
 
+    private boolean hasCompleteRoute;
+
+    /** When the last complete route disappeared. */
+    private long lossNanos = Long.MIN_VALUE;
+
     EarlyRequestRule(ChainContext context) {
         this.context = context;
         periodNanos = context.endpoint().timeouts().sessionTimeoutNanos();
         changeNanos = context.getNowNanos();
     }
 
-    /** Returns {@code consumerDemand}, with a request if the route that the last stage prefers has just returned without a tree. */
+    /** Returns {@code consumerDemand}, with the requests that the last stage is about to make. */
     LaneMessage.Demand computeDemand(LaneMessage.Demand consumerDemand, ChainInputs.Summary inputs) {
+        return consumerDemand
+                .addDemand(LaneMessage.Demand.createRequest(listReturnedRoutes(consumerDemand, inputs)))
+                .addDemand(LaneMessage.Demand.createRequest(listRoutesAfterLoss(inputs.routes())));
+    }
+
+    /** Returns the best of {@code routes} if this stage has just lost a producer. That may also return within the slack. */
+    private List<Route> listRoutesAfterLoss(List<Route> routes) {
+        boolean isComplete = routes.stream().anyMatch(Route::isComplete);
+        lossNanos = hasCompleteRoute && !isComplete ? context.getNowNanos() : lossNanos;
+        hasCompleteRoute = isComplete;
+        long settledNanos = context.getNowNanos() - context.getSlackNanos();
+        List<PlanFragment> producers =
+                context.graph().listProducers(context.fragment().stage());
+        return lossNanos > settledNanos || lossNanos < settledNanos - periodNanos / 2
+                ? List.of()
+                : context.selectPreferredRoute(routes.stream()
+                        .filter(route -> route.isMinimalAmong(routes)
+                                && !Collections.disjoint(route.omittedFragments(), producers)));
+    }
+
+    /** Returns the route that the last stage prefers, if that has just returned without a tree. */
+    private List<Route> listReturnedRoutes(LaneMessage.Demand consumerDemand, ChainInputs.Summary inputs) {
         List<Route> preferredRoutes = inputs.routes().stream()
                 .filter(route -> route.isComplete()
                         && route.headFragment().equals(PlanFragment.FIRST)
@@ -42,8 +70,6 @@ final class EarlyRequestRule {
         // The tree pauses without a request until the last stage uses it, and a request of a whole period starts
         // another.
         hasReturned &= consumerDemand.usedTreeIds().isEmpty() && now - changeNanos < periodNanos / 2;
-        return hasReturned
-                ? consumerDemand.addDemand(LaneMessage.Demand.createRequest(preferredRoutes))
-                : consumerDemand;
+        return hasReturned ? preferredRoutes : List.of();
     }
 }

@@ -72,6 +72,7 @@ final class FollowedLanes {
     private long frontier = Timestamps.BEGINNING;
     private Label newestLabel = Label.STABLE;
     private boolean isNewestOutputLate;
+    private boolean hasLiveOutput;
 
     /** The memory for the next snapshot, which the head takes without asking. */
     private long reservedBytes;
@@ -101,6 +102,11 @@ final class FollowedLanes {
     /** Returns the end of the newest output. */
     long getFrontier() {
         return frontier;
+    }
+
+    /** Returns whether the tree is a successor whose output has not reached the live input yet. */
+    boolean isCatchingUp() {
+        return tree.generation() > 0 && !hasLiveOutput;
     }
 
     Label getNewestLabel() {
@@ -297,6 +303,7 @@ final class FollowedLanes {
         if (!step.isWarmUp() && step.to() >= frontier) {
             frontier = step.to();
             newestLabel = lane.label;
+            hasLiveOutput |= step.originNanos() != OriginTimeline.NO_ORIGIN;
             isNewestOutputLate = step.originNanos()
                     < context.getNowNanos() - context.query().getEntry().maxDelayNanos();
         }

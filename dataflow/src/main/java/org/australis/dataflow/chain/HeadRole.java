@@ -19,6 +19,9 @@ final class HeadRole {
         final long creationNanos;
         long lastUseNanos;
 
+        /** Whether the head has decided to replace it. It continues until the last stage prefers its successor. */
+        boolean needsSuccessor;
+
         OwnTree(LaneTree tree, LocalReplica.TreeDriver driver, Timeouts timeouts, long creationNanos) {
             suspension = new TreeSuspension(tree, timeouts, creationNanos);
             this.tree = tree;
@@ -79,13 +82,14 @@ final class HeadRole {
                 findOrStartTree(request, false);
             }
         }
+        startSuccessorsWithOmissions(demand);
         for (OwnTree own : trees) {
             boolean isMain = own.equals(mainTree);
             boolean isUsed = demand.usedTreeIds().contains(own.tree.id()) && (isMain || demand.isResultLate());
             boolean isRequested = !own.tree.hasStableRoot() && demand.requests().contains(own.tree.route());
             boolean isLate = lateTrees.contains(own.tree);
             own.lastUseNanos = isUsed || (isRequested && isLate) ? now : own.lastUseNanos;
-            boolean isSuspended = own.suspension.checkSuspension(demand, condition.lacksInput(), now);
+            boolean isSuspended = own.suspension.checkSuspension(demand, condition, own.driver.isCatchingUp(), now);
             own.driver.setDemand(
                     !isSuspended && (isUsed || isRequested || (isMain && !(isLate && trees.size() > 1))),
                     // The demand is that of every stage only once the last one uses the tree.
@@ -95,6 +99,7 @@ final class HeadRole {
         closeTrees(own -> !own.equals(mainTree) && now - own.lastUseNanos > demandTimeoutNanos);
         return new LaneMessage.Offer(
                 Timeliness.BLOCKED,
+                false,
                 isHead ? List.of(ownRoute) : List.of(),
                 trees.stream().map(own -> own.tree).toList(),
                 trees.stream().map(own -> own.tree.id()).toList());
@@ -122,6 +127,7 @@ final class HeadRole {
     /** Returns whether a tree that can serve {@code route} has late output. That of a further tree would be as late. */
     private boolean hasLateTree(Route route, LaneMessage.Demand demand, List<LaneTree> lateTrees) {
         return trees.stream()
+                .filter(own -> !own.driver.isCatchingUp())
                 .map(own -> own.tree)
                 .anyMatch(tree -> (!tree.hasStableRoot() && tree.route().equals(route) && lateTrees.contains(tree))
                         || (tree.route().coversRoute(route)
@@ -136,15 +142,13 @@ final class HeadRole {
             mainTree = null;
             isMainTreeAbandoned = false;
         } else if (mainTree == null || !trees.contains(mainTree)) {
-            isMainTreeAbandoned &= !(demand.needsHistory() && replica.hasUnreachableStream())
-                    && trees.stream()
-                            .noneMatch(own ->
-                                    isOutdated(own) && demand.usedTreeIds().contains(own.tree.id()));
+            isMainTreeAbandoned &=
+                    !(demand.needsHistory() && replica.awaitsSource()) && findPredecessor(demand) == null;
             mainTree = condition.timeliness() == Timeliness.BLOCKED && !isMainTreeAbandoned
                     ? findOrStartTree(ownRoute, true)
                     : null;
-        } else if (isOutdated(mainTree) && demand.usedTreeIds().contains(mainTree.tree.id())) {
-            // It continues until the last stage prefers its successor.
+        } else if (mustReplace(mainTree, demand)) {
+            mainTree.needsSuccessor = true;
             mainTree = findOrStartTree(ownRoute, true);
         } else if (context.getNowNanos() - mainTree.lastUseNanos
                 > (condition.lacksInput() || demand.usedTreeIds().isEmpty()
@@ -155,8 +159,35 @@ final class HeadRole {
         }
     }
 
-    private static boolean isOutdated(OwnTree own) {
-        return own.tree.hasStableRoot() && own.driver.isOutdated();
+    private boolean mustReplace(OwnTree own, LaneMessage.Demand demand) {
+        return (demand.usedTreeIds().contains(own.tree.id()) && own.driver.isOutdated())
+                || (demand.lostTreeIds().contains(own.tree.id())
+                        && !own.driver.isCatchingUp()
+                        && (replica.awaitsSource() || replica.hasUnreachableStream()));
+    }
+
+    /** Returns the last tree with a stable root that serves the live input until it has a successor, or null. */
+    private @Nullable OwnTree findPredecessor(LaneMessage.Demand demand) {
+        return trees.reversed().stream()
+                .filter(own -> own.tree.hasStableRoot()
+                        && own.needsSuccessor
+                        && demand.usedTreeIds().contains(own.tree.id()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The stages have no common stable state while a fragment is absent, so a tree that lasts gets the history from the ingest logs. */
+    private void startSuccessorsWithOmissions(LaneMessage.Demand demand) {
+        for (OwnTree own : List.copyOf(trees)) {
+            if (!own.tree.hasStableRoot()
+                    && !own.tree.route().isComplete()
+                    && !own.needsSuccessor
+                    && context.getNowNanos() - own.creationNanos > demandTimeoutNanos
+                    && demand.timelyTreeIds().contains(own.tree.id())
+                    && own.driver.isOutdated()) {
+                own.needsSuccessor = tryStartTree(own.tree.route(), false, own.tree.generation() + 1) != null;
+            }
+        }
     }
 
     private @Nullable OwnTree findOrStartTree(Route route, boolean hasStableRoot) {
@@ -164,16 +195,35 @@ final class HeadRole {
         for (OwnTree own : trees) {
             if (own.tree.route().equals(route)
                     && own.tree.hasStableRoot() == hasStableRoot
-                    && !isOutdated(own)
+                    && !own.needsSuccessor
+                    && !own.driver.isCatchingUp()
                     && (now - own.creationNanos <= (hasStableRoot ? context.getSlackNanos() : demandTimeoutNanos)
                             || (hasStableRoot
                                     && sender.getDemand().timelyTreeIds().contains(own.tree.id())))) {
                 return own;
             }
         }
+        return tryStartTree(route, hasStableRoot, hasStableRoot ? findGeneration(sender.getDemand()) : 0);
+    }
+
+    /** A tree cannot start at once from stable lanes that follow a lagging source, so it leaves the live input to a requested one. */
+    private int findGeneration(LaneMessage.Demand demand) {
+        OwnTree predecessor = findPredecessor(demand);
+        if (predecessor != null) {
+            return predecessor.tree.generation() + 1;
+        }
+        return context.hasLongLookback()
+                        && replica.followsLaggingSource()
+                        && !demand.usedTreeIds().isEmpty()
+                ? 1
+                : 0;
+    }
+
+    private @Nullable OwnTree tryStartTree(Route route, boolean hasStableRoot, int generation) {
         long id = context.endpoint().environment().random().nextLong();
         LocalReplica.TreeDriver driver = replica.tryStartTree(
                 hasStableRoot,
+                generation > 0,
                 scan -> context.graph().reachesResult(scan, route.omittedFragments()),
                 sender.openLog(id));
         if (driver == null) {
@@ -182,10 +232,10 @@ final class HeadRole {
             return null;
         }
         trees.add(new OwnTree(
-                new LaneTree(id, route, hasStableRoot, driver.getRootTime()),
+                new LaneTree(id, route, hasStableRoot, driver.getRootTime(), generation),
                 driver,
                 context.endpoint().timeouts(),
-                now));
+                context.getNowNanos()));
         LOG.debug("{} starts {}", context.query().getEntry().name(), trees.getLast().tree);
         return trees.getLast();
     }

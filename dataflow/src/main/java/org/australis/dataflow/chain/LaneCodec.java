@@ -1,5 +1,6 @@
 package org.australis.dataflow.chain;
 
+import java.util.List;
 import java.util.Objects;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -50,29 +51,41 @@ final class LaneCodec {
         return switch (type) {
             case SUBSCRIBE ->
                 new LaneMessage.Subscribe(FragmentId.read(reader), reader.readBoolean(), PlanFragment.read(reader));
-            case DEMAND ->
-                new LaneMessage.Demand(
-                        reader.readList(WireReader::readLong),
-                        reader.readList(WireReader::readLong),
-                        reader.readList(Route::read),
-                        reader.readBoolean(),
-                        reader.readBoolean(),
-                        reader.readBoolean(),
-                        reader.readLong());
+            case DEMAND -> readDemand(reader);
             case ACKNOWLEDGEMENT ->
                 new LaneMessage.Acknowledgement(
                         reader.readLong(), reader.readVarLong(), reader.readEnum(LaneMessage.Flow.values()));
-            case OFFER ->
-                new LaneMessage.Offer(
-                        reader.readEnum(Timeliness.values()),
-                        reader.readList(Route::read),
-                        reader.readList(LaneTree::read),
-                        reader.readList(WireReader::readLong));
+            case OFFER -> readOffer(reader);
             case COMMITTED_FRONTIER -> new LaneMessage.CommittedFrontier(reader.readLong());
             case FORK, STEP, CONFIRM, DISCARD ->
                 new LaneMessage.Event(
                         reader.readLong(), reader.readVarLong(), reader.readVarLong(), readEvent(reader, type));
         };
+    }
+
+    /** The last field is optional, as in an offer. */
+    private static LaneMessage.Demand readDemand(WireReader reader) {
+        LaneMessage.Demand demand = new LaneMessage.Demand(
+                reader.readList(WireReader::readLong),
+                reader.readList(WireReader::readLong),
+                List.of(),
+                reader.readList(Route::read),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readLong());
+        return reader.remaining() == 0
+                ? demand
+                : demand.addDemand(LaneMessage.Demand.createLossReport(reader.readList(WireReader::readLong)));
+    }
+
+    private static LaneMessage.Offer readOffer(WireReader reader) {
+        Timeliness timeliness = reader.readEnum(Timeliness.values());
+        List<Route> routes = reader.readList(Route::read);
+        List<LaneTree> trees = reader.readList(LaneTree::read);
+        List<Long> viableTreeIds = reader.readList(WireReader::readLong);
+        return new LaneMessage.Offer(
+                timeliness, reader.remaining() > 0 && reader.readBoolean(), routes, trees, viableTreeIds);
     }
 
     private void writeMessage(WireWriter writer, LaneMessage message) {
@@ -92,6 +105,9 @@ final class LaneCodec {
                 writer.writeBoolean(demand.needsHistory());
                 writer.writeBoolean(demand.refusesSnapshots());
                 writer.writeLong(demand.resultFrontier());
+                if (!demand.lostTreeIds().isEmpty()) {
+                    writer.writeList(demand.lostTreeIds(), WireWriter::writeLong);
+                }
             }
             case LaneMessage.Acknowledgement acknowledgement -> {
                 MessageHeader.writeType(writer, Type.ACKNOWLEDGEMENT);
@@ -105,6 +121,9 @@ final class LaneCodec {
                 writer.writeList(offer.routes(), (_, route) -> route.write(writer));
                 writer.writeList(offer.trees(), (_, tree) -> tree.write(writer));
                 writer.writeList(offer.viableTreeIds(), WireWriter::writeLong);
+                if (offer.hasSteadyLag()) {
+                    writer.writeBoolean(true);
+                }
             }
             case LaneMessage.CommittedFrontier frontier -> {
                 MessageHeader.writeType(writer, Type.COMMITTED_FRONTIER);

@@ -15,15 +15,17 @@ sealed interface LaneMessage {
      * What the replicas of the last stage need, as far as the consumer knows. It holds until the next one.
      *
      * @param timelyTreeIds those of {@code usedTreeIds} that are worth their processing time even if no input is absent
+     * @param lostTreeIds those that a replica of any stage can no longer join, while it has no other tree with the history
      * @param requests the routes on which they need a new tree with an empty root
      * @param needsAllTrees whether the producers must also run the trees of the other chains
-     * @param needsHistory whether they have only trees with an empty root, and their stable output stands still
+     * @param needsHistory whether they have only trees with an empty root, although a route is complete
      * @param refusesSnapshots whether some stage up to the last lacks the memory for another snapshot
      * @param resultFrontier just after a recent stable frontier of the last stage while that is late, or else {@code BEGINNING}
      */
     record Demand(
             List<Long> usedTreeIds,
             List<Long> timelyTreeIds,
+            List<Long> lostTreeIds,
             List<Route> requests,
             boolean needsAllTrees,
             boolean needsHistory,
@@ -31,16 +33,20 @@ sealed interface LaneMessage {
             long resultFrontier)
             implements LaneMessage {
         static final Demand NONE =
-                new Demand(List.of(), List.of(), List.of(), false, false, false, Timestamps.BEGINNING);
+                new Demand(List.of(), List.of(), List.of(), List.of(), false, false, false, Timestamps.BEGINNING);
 
         static final Demand ALL_TREES =
-                new Demand(List.of(), List.of(), List.of(), true, false, false, Timestamps.BEGINNING);
+                new Demand(List.of(), List.of(), List.of(), List.of(), true, false, false, Timestamps.BEGINNING);
 
         static final Demand NO_SNAPSHOTS =
-                new Demand(List.of(), List.of(), List.of(), false, false, true, Timestamps.BEGINNING);
+                new Demand(List.of(), List.of(), List.of(), List.of(), false, false, true, Timestamps.BEGINNING);
 
         static Demand createRequest(List<Route> routes) {
-            return new Demand(List.of(), List.of(), routes, false, false, false, Timestamps.BEGINNING);
+            return new Demand(List.of(), List.of(), List.of(), routes, false, false, false, Timestamps.BEGINNING);
+        }
+
+        static Demand createLossReport(List<Long> treeIds) {
+            return new Demand(List.of(), List.of(), treeIds, List.of(), false, false, false, Timestamps.BEGINNING);
         }
 
         boolean isResultLate() {
@@ -51,6 +57,7 @@ sealed interface LaneMessage {
             return new Demand(
                     mergeIds(usedTreeIds, other.usedTreeIds),
                     mergeIds(timelyTreeIds, other.timelyTreeIds),
+                    mergeIds(lostTreeIds, other.lostTreeIds),
                     Stream.concat(requests.stream(), other.requests.stream())
                             .distinct()
                             .sorted(Comparator.comparing(Route::toString))
@@ -86,12 +93,18 @@ sealed interface LaneMessage {
      * The producer's condition. It holds until the next one.
      *
      * @param timeliness that of its stable output, on the best path through all earlier stages
+     * @param hasSteadyLag whether {@link LocalReplica.Condition#hasSteadyLag} holds at it or at an earlier stage
      * @param trees those whose further events it can send without a gap
      * @param viableTreeIds those of them that advance on every stage up to the producer
      */
-    record Offer(Timeliness timeliness, List<Route> routes, List<LaneTree> trees, List<Long> viableTreeIds)
+    record Offer(
+            Timeliness timeliness,
+            boolean hasSteadyLag,
+            List<Route> routes,
+            List<LaneTree> trees,
+            List<Long> viableTreeIds)
             implements LaneMessage {
-        static final Offer NONE = new Offer(Timeliness.BLOCKED, List.of(), List.of(), List.of());
+        static final Offer NONE = new Offer(Timeliness.BLOCKED, false, List.of(), List.of(), List.of());
     }
 
     /** The time before which the input of all scans is committed, as far as the producer knows. */

@@ -87,7 +87,8 @@ final class LaneSender {
             List<LaneTree> trees = new ArrayList<>(offer.trees());
             LaneMessage.Offer ownOffer = trees.removeIf(
                             tree -> !Objects.requireNonNull(logs.get(tree.id())).canContinue(this))
-                    ? new LaneMessage.Offer(offer.timeliness(), offer.routes(), trees, offer.viableTreeIds())
+                    ? new LaneMessage.Offer(
+                            offer.timeliness(), offer.hasSteadyLag(), offer.routes(), trees, offer.viableTreeIds())
                     : offer;
             if (!ownOffer.equals(sentOffer)) {
                 codec.sendMessage(ownOffer);

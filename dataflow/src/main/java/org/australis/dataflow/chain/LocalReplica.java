@@ -17,8 +17,11 @@ public interface LocalReplica {
         /** The lanes pause unless {@code isNeeded}. {@code resultFrontier} is that of the demand. */
         void setDemand(boolean isNeeded, boolean allowsSnapshots, long resultFrontier);
 
-        /** Returns whether the newest output lacks earlier input that a tree from the present stable state would have. */
+        /** Returns whether the newest output lacks earlier input that a successor would have. */
         boolean isOutdated();
+
+        /** Returns whether it is a successor that has not reached the live input yet. */
+        boolean isCatchingUp();
 
         /** Continues if the log has become writable. */
         void resumeSteps();
@@ -36,14 +39,26 @@ public interface LocalReplica {
      * @param hasScanInput whether some source's input reaches the scans that it would run as a head
      * @param hasAllInput whether the stable lane has all input that it will ever read
      * @param lacksInput whether overdue input has not become stable
+     * @param hasSteadyLag whether {@link LocalReplica#awaitsSource} holds, and the commits advance at about the speed of time
      */
     record Condition(
-            Timeliness timeliness, boolean isStalled, boolean hasScanInput, boolean hasAllInput, boolean lacksInput) {}
+            Timeliness timeliness,
+            boolean isStalled,
+            boolean hasScanInput,
+            boolean hasAllInput,
+            boolean lacksInput,
+            boolean hasSteadyLag) {}
 
     Condition getCondition();
 
     /** Returns whether no reachable member has had the new input of some stream for a session timeout. */
     boolean hasUnreachableStream();
+
+    /** Returns whether, for a session timeout, the stable lane has kept up with the commits while some stream was unreachable or late. */
+    boolean awaitsSource();
+
+    /** Returns whether the stable lane advances, but only as far as a source that lags allows. */
+    boolean followsLaggingSource();
 
     /** See {@link ChainMember#isCurrent}. */
     boolean isCurrent();
@@ -57,10 +72,11 @@ public interface LocalReplica {
     /**
      * Starts lanes that append their events to {@code log}. Returns null if the root is not available now.
      *
+     * @param isSuccessor see {@link LaneTree#generation}
      * @param scanFilter selects the scans of a tree with an empty root, by index
      */
     @Nullable
-    TreeDriver tryStartTree(boolean hasStableRoot, IntPredicate scanFilter, EventLog log);
+    TreeDriver tryStartTree(boolean hasStableRoot, boolean isSuccessor, IntPredicate scanFilter, EventLog log);
 
     /** Keeps the complete input of {@code span}, which need not be fetched if the producers confirm it. */
     void addPendingInput(Span span, Label label, List<LaneEvent.Rows> input);

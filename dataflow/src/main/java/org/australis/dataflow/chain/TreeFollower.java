@@ -38,6 +38,7 @@ final class TreeFollower {
     private final long creationNanos;
     private State state = State.IDLE;
     private boolean isStandby;
+    private boolean hasMissedRoot;
     private LaneMessage.Flow flow = LaneMessage.Flow.OPEN;
     private long nextSequence;
     private long unacknowledgedBytes;
@@ -68,6 +69,11 @@ final class TreeFollower {
 
     boolean hasEnded() {
         return state == State.ENDED;
+    }
+
+    /** Returns whether it has ended because the stable lane had passed the root. */
+    boolean hasMissedRoot() {
+        return hasMissedRoot;
     }
 
     /** Returns whether the tree was first offered less than the slack ago. */
@@ -152,6 +158,7 @@ final class TreeFollower {
                 && lanes.findPendingRootTime() != Timestamps.END) {
             state = State.AWAITING_ROOT;
             if (stableFrontier > lanes.findPendingRootTime()) {
+                hasMissedRoot = true;
                 refuseTree("the stable lane has passed its root");
             }
             return false;

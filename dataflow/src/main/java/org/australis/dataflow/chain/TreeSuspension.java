@@ -23,19 +23,24 @@ final class TreeSuspension {
         lastUsefulNanos = nowNanos;
     }
 
-    /** Records {@code demand}, and returns whether the tree must pause. For {@code lacksInput}, see {@link LocalReplica.Condition}. */
-    boolean checkSuspension(LaneMessage.Demand demand, boolean lacksInput, long nowNanos) {
+    /** Records {@code demand}, and returns whether the tree must pause. The output of a tree that {@code isCatchingUp} is not due. */
+    boolean checkSuspension(
+            LaneMessage.Demand demand, LocalReplica.Condition condition, boolean isCatchingUp, long nowNanos) {
         if (demand.resultFrontier() != resultFrontier) {
             resultFrontier = demand.resultFrontier();
             lastProgressNanos = nowNanos;
         }
-        boolean hasFault = lacksInput || !tree.route().isComplete();
+        boolean hasFault = condition.lacksInput() || !tree.route().isComplete();
         lastFaultNanos = hasFault ? nowNanos : lastFaultNanos;
         // Without a known fault, the result may stand still only because the tree starves a stable lane.
         boolean isCorrectionBlocked = hasFault
                 ? nowNanos - lastProgressNanos > 2 * periodNanos / 3
                 : nowNanos - Math.max(lastProgressNanos, lastFaultNanos) > 5 * periodNanos;
-        if (demand.timelyTreeIds().contains(tree.id()) || isCorrectionBlocked) {
+        // A correction that follows a lagging source advances, but never delivers fresh output.
+        if (demand.timelyTreeIds().contains(tree.id())
+                || isCorrectionBlocked
+                || condition.hasSteadyLag()
+                || isCatchingUp) {
             lastUsefulNanos = nowNanos;
         }
         return nowNanos - lastUsefulNanos > periodNanos;

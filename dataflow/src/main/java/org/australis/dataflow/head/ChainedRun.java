@@ -42,6 +42,12 @@ import org.jspecify.annotations.Nullable;
  * output of the producing stages. Its {@link ChainMember} runs the tentative lanes.
  */
 final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Listener {
+    /** A stable lane that is further behind the commits lacks processing time, not input. */
+    private static final long MAX_COMMIT_LAG = LaneSet.HORIZON / 8;
+
+    /** The stable lanes of the other fragments can be this far ahead, in event time, when the offer of a tree reaches them. */
+    private static final long ROOT_MARGIN = LaneSet.HORIZON / 8;
+
     /** That of the producers' rows, which are stable. */
     private static final Provenance STABLE_PROVENANCE = new Provenance() {
         @Override
@@ -63,7 +69,12 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     private final boolean isLastStage;
     private final List<ScanLanes> trees = new ArrayList<>();
     private final TimelinessRule timelinessRule = new TimelinessRule();
+    private final LagDetector lag;
+
     private boolean hasScanInput;
+
+    /** Since when, at each poll, the stable lane has kept up with the commits and some stream has lacked the overdue input. */
+    private long waitStartNanos = Long.MAX_VALUE;
 
     /** Whether the stable lane must pause between two steps, so that a tree can fork its scans. */
     private boolean isRootAwaited;
@@ -84,6 +95,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         scanProgram = states.getStableState()
                 .getProgram()
                 .omitStage(new PlanGraph(query.getEntry().plan()));
+        lag = new LagDetector(context.environment().timeouts().sessionTimeoutNanos());
         isLastStage = fragment.stage() == query.getEntry().stages().size() - 1;
         List<QueryPlan.StageInput> inputs = query.getStage(fragment.stage()).inputs();
         ownScanCount = (int) inputs.stream().filter(QueryPlan.StageInput::scan).count();
@@ -96,6 +108,13 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         producers.advanceTo(getStableState().getCursor());
         super.poll();
         if (!isClosed()) {
+            boolean isWaiting = lacksInput()
+                    && union.getStableFrontier()
+                            <= Timestamps.add(lanes.getStableLane().getFrontier(), MAX_COMMIT_LAG)
+                    && !findUnavailableStreams(union.getTimeline().getOverdueFrontier())
+                            .isEmpty();
+            waitStartNanos = isWaiting ? Math.min(waitStartNanos, getNowNanos()) : Long.MAX_VALUE;
+            lag.recordFrontier(union.getStableFrontier(), getNowNanos());
             member.poll();
             output.setProducerFailure(producers.findFailure(getStableState().getOutputFrontier()));
         }
@@ -243,7 +262,8 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     @Override
     public Condition getCondition() {
-        return new Condition(getTimeliness(), output.isStalled(), hasScanInput, hasAllInput(), lacksInput());
+        return new Condition(
+                getTimeliness(), output.isStalled(), hasScanInput, hasAllInput(), lacksInput(), hasSteadyLag());
     }
 
     private Timeliness getTimeliness() {
@@ -260,7 +280,27 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
                 stable.getFrontier(),
                 union.getTimeline().getOverdueFrontier(),
                 lacksInput() || stable.getState() == Lane.State.FETCHING,
-                lacksInput() && driver.isStableLaneBlocked());
+                isBlocked());
+    }
+
+    /** Returns whether the stable lane is late for lack of input, so that no processing time would make it current. */
+    boolean isBlocked() {
+        return (lacksInput() && driver.isStableLaneBlocked()) || hasSteadyLag();
+    }
+
+    /** Commits that are much slower than time show a shortage of processing time at the ingest members. */
+    private boolean hasSteadyLag() {
+        return awaitsSource() && lag.isLagging();
+    }
+
+    @Override
+    public boolean followsLaggingSource() {
+        return awaitsSource() && !driver.isStableLaneBlocked();
+    }
+
+    @Override
+    public boolean awaitsSource() {
+        return waitStartNanos < getNowNanos() - context.environment().timeouts().sessionTimeoutNanos();
     }
 
     private boolean lacksInput() {
@@ -281,7 +321,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     /** Returns the streams of which no reachable member has the instant before {@code end}. */
     private BitSet findUnavailableStreams(long end) {
-        return union.findCoverage(Timestamps.subtract(end, 1), end).unavailable();
+        return end == Timestamps.BEGINNING
+                ? StreamSets.EMPTY
+                : union.findCoverage(end - 1, end).unavailable();
     }
 
     private boolean hasAllInput() {
@@ -299,27 +341,36 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     @Override
-    public @Nullable TreeDriver tryStartTree(boolean hasStableRoot, IntPredicate scanFilter, EventLog log) {
+    public @Nullable TreeDriver tryStartTree(
+            boolean hasStableRoot, boolean isSuccessor, IntPredicate scanFilter, EventLog log) {
         LaneState stable = states.getStableState();
 
         OriginTimeline timeline = union.getTimeline();
         long outputFrom = hasStableRoot
-                ? stable.getOutputFrontier()
+                ? findRootTime(isSuccessor)
                 : timeline.findLastSentBy(
                         timeline.getLiveFrom(), getNowNanos() - query.getEntry().maxDelayNanos());
         isRootAwaited = hasStableRoot ? stable.isStepStarted() : isRootAwaited;
         if (hasStableRoot ? isRootAwaited : outputFrom == Timestamps.END) {
             return null;
         }
+        HeadProgram selectedScans = scanProgram.selectScans(scanFilter);
         LaneOperators root = hasStableRoot
                 ? stable.getOperators().forkScans(scanProgram, outputFrom)
                 : LaneOperators.createEmpty(
-                        scanProgram.selectScans(scanFilter),
+                        selectedScans,
                         outputFrom,
-                        Timestamps.subtract(outputFrom, getWarmUpDuration()));
+                        Timestamps.subtract(
+                                outputFrom, isSuccessor ? selectedScans.getMaxLookback() : getWarmUpDuration()));
         trees.removeIf(ScanLanes::hasEnded);
-        trees.add(new ScanLanes(this, root, outputFrom, hasStableRoot, log));
+        trees.add(new ScanLanes(this, root, outputFrom, hasStableRoot, isSuccessor, log));
         return trees.getLast();
+    }
+
+    /** A tree that need not serve the live input at once has its root where no stable lane that follows a lagging source has been yet. */
+    private long findRootTime(boolean isSuccessor) {
+        long frontier = getStableState().getOutputFrontier();
+        return isSuccessor && followsLaggingSource() ? Timestamps.add(frontier, ROOT_MARGIN) : frontier;
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.BitSet;
  * @param outputFrom the start of its output
  * @param dueEnd it waits for no input before this time
  * @param omittedStreams its first step waits for none of these
+ * @param omissionEnd before this time, it omits them even where they are available
  * @param startsEmpty whether the parent's state cannot affect its output
  */
-record Fork(long start, long outputFrom, long dueEnd, BitSet omittedStreams, boolean startsEmpty) {}
+record Fork(long start, long outputFrom, long dueEnd, BitSet omittedStreams, long omissionEnd, boolean startsEmpty) {}

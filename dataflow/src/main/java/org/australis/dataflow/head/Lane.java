@@ -35,6 +35,7 @@ final class Lane {
     private long cursor;
     private long outputFrom;
     private long dueEnd = Timestamps.BEGINNING;
+    private long omissionEnd = Timestamps.BEGINNING;
     private long skippedEnd = Timestamps.BEGINNING;
     private long lastStepNanos;
     private double lastStepDuration;
@@ -56,6 +57,7 @@ final class Lane {
     Lane createChild(int childNumber, Fork fork, BitSet allStreams, long nowNanos) {
         Lane child = new Lane(childNumber, lookback, absences.createCopy(), fork.start(), fork.outputFrom());
         child.omittedStreams = fork.omittedStreams();
+        child.omissionEnd = fork.omissionEnd();
         child.dueEnd = fork.dueEnd();
         child.skippedEnd = fork.start() > cursor ? fork.start() : skippedEnd;
         child.lastStepNanos = nowNanos;
@@ -118,6 +120,11 @@ final class Lane {
     /** Returns the streams for which the lane does not wait. */
     BitSet getOmittedStreams() {
         return omittedStreams;
+    }
+
+    /** Returns the streams that the next step omits even if they are available. */
+    BitSet getExcludedStreams() {
+        return cursor < omissionEnd ? omittedStreams : StreamSets.EMPTY;
     }
 
     /** Returns the absent input that can affect the output from the frontier on. */

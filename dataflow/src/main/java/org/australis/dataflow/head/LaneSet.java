@@ -70,7 +70,13 @@ final class LaneSet {
     /** Recent positions of the foremost lane, oldest first. A trailing fork warms up from one, and then skips no input. */
     private final List<Lane> snapshots = new ArrayList<>();
 
-    private final StalenessTimer staleness = new StalenessTimer();
+    private final StalenessTimer staleness;
+
+    /** Whether the foremost lane has skipped input and has become stale, and is not yet replaced. */
+    private boolean isRefreshing;
+
+    /** See {@link #beginCatchUp}. */
+    private boolean isCatchingUp;
 
     private long overdueFrontier = Timestamps.BEGINNING;
     private long failedStepEnd = Timestamps.BEGINNING;
@@ -92,6 +98,42 @@ final class LaneSet {
         this.listener = listener;
         lanes = List.of(new Lane(lookback, cursor, outputFrom));
         lastCurrentNanos = nowNanos;
+        staleness = new StalenessTimer(input, cursor);
+    }
+
+    /** Makes the lanes read all available input in order, with no regard to deadlines, until one has reached the live input. */
+    void beginCatchUp() {
+        isCatchingUp = true;
+    }
+
+    boolean isCatchingUp() {
+        return isCatchingUp;
+    }
+
+    boolean isRefreshing() {
+        return isRefreshing;
+    }
+
+    /** Returns the last lane with the history that the foremost lane has skipped, or null if none is needed. */
+    @Nullable
+    Lane findHistoryLane() {
+        return lanes.reversed().stream()
+                .filter(this::isRestoringHistory)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /**
+     * Returns whether {@code lane} must read committed input for the history: its output begins beyond that input, or a root reads none.
+     * A lane of a tree that the commits have left far behind need not, since a new root replaces it.
+     */
+    boolean needsCommittedHistory(Lane lane) {
+        return isRestoringHistory(lane)
+                && (isCatchingUp
+                        || lane.getFrontier() > input.getStableFrontier()
+                        || (input.hasFixedRoot()
+                                && input.getStableFrontier()
+                                        < Math.min(overdueFrontier, Timestamps.add(lane.getFrontier(), HORIZON))));
     }
 
     long getLookback() {
@@ -179,7 +221,8 @@ final class LaneSet {
         if (lane.getFrontier() >= input.getVersionEnd()) {
             return null;
         }
-        long planLimit = Math.min(Math.min(warmUpEnd, input.getVersionEnd()), lane.findPlanLimit(NEAR_DISTANCE));
+        long end = Math.min(warmUpEnd, input.getVersionEnd());
+        long planLimit = Math.min(end, lane.findPlanLimit(NEAR_DISTANCE));
         if (from < lane.getDueEnd()) {
             return planDueStep(lane, input.findCoverage(from, Math.min(lane.getDueEnd(), planLimit)));
         }
@@ -187,17 +230,26 @@ final class LaneSet {
         if (from >= liveFrontier || !isStableLaneLate()) {
             return null;
         }
-        if (!StreamSets.isSubset(input.findCoverage(from, from + 1).unavailable(), lane.getOmittedStreams())) {
+        if (!StreamSets.isSubset(findUnavailableStreams(from), lane.getOmittedStreams())) {
             return null;
         }
         LaneInput.Coverage coverage = input.findCoverage(from, Math.min(liveFrontier, planLimit));
-        BitSet absentStreams = isRestoringHistory(lane)
-                ? coverage.unavailable()
-                : StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams());
+        BitSet absentStreams = StreamSets.computeUnion(
+                lane.getExcludedStreams(),
+                isRestoringHistory(lane)
+                        ? coverage.unavailable()
+                        : StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams()));
+        boolean needsFetch = !StreamSets.isSubset(coverage.unbuffered(), absentStreams);
         long limit = coverage.to();
+        if (isRestoringHistory(lane)
+                && lane.getState() != Lane.State.FETCHING
+                && (needsFetch || !lane.getExcludedStreams().isEmpty())) {
+            limit = findHistoryStepLimit(
+                    lane, absentStreams, Math.min(liveFrontier, planLimit), Math.min(liveFrontier, end));
+        }
         boolean isLast = limit == liveFrontier
                 || !StreamSets.isSubset(input.findCoverage(limit, limit + 1).unbuffered(), absentStreams);
-        return new StepPlan(from, limit, absentStreams, !absentStreams.equals(coverage.unbuffered()), isLast);
+        return new StepPlan(from, limit, absentStreams, needsFetch, isLast);
     }
 
     /** Records that {@code lane} has run the step of {@link Lane#beginStep} up to {@code to}, and discards the lanes that it replaces. */
@@ -274,6 +326,7 @@ final class LaneSet {
     void renumberStreams(UnaryOperator<BitSet> mapping) {
         readInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
         overdueInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
+        staleness.renumberStreams(mapping);
         Stream.concat(lanes.stream(), snapshots.stream()).forEach(lane -> lane.renumberStreams(mapping));
     }
 
@@ -285,8 +338,14 @@ final class LaneSet {
     /** Forks at most one lane, and returns whether it did. Each candidate that has a step must have left {@link Lane.State#BLOCKED}. */
     boolean tryForkLane(long nowNanos, boolean includesTrailingLanes) {
         if (includesTrailingLanes) {
-
             discardRedundantLanes(nowNanos);
+        }
+        if (includesTrailingLanes && staleness.checkReturnedHistory(getStableLane(), nowNanos)) {
+            markSkippedInput(_ -> true);
+        }
+        isCatchingUp &= lanes.size() == 1 || getForemostLane().getCursor() < overdueFrontier;
+        if (isCatchingUp) {
+            return tryForkHistoryLane(nowNanos);
         }
         long end = input.getVersionEnd();
         for (Lane parent : lanes.reversed()) {
@@ -310,13 +369,25 @@ final class LaneSet {
 
         // Input that has waited this long for a trailing lane is backlog.
         overdueInput.removeBefore(Timestamps.subtract(getForemostLane().getFrontier(), HORIZON));
-        if (staleness.checkStaleness(this, getStableLane(), input.getStableFrontier(), nowNanos, SNAPSHOT_INTERVAL)) {
-            // Input that always lags arrives behind the foremost lane, and the stable lane that reads it never passes
-            // that lane.
-            getForemostLane().recordSkippedInput(getStableLane().getCursor());
-            staleness.restart();
+        isRefreshing &= getForemostLane().hasSkippedInput();
+        if (lookback > HORIZON && staleness.checkStaleness(lanes, nowNanos, SNAPSHOT_INTERVAL)) {
+            beginRefresh();
         }
         return tryForkHistoryLane(nowNanos);
+    }
+
+    /** Input that has arrived behind a lane counts as skipped, unless a lane for the history is already on its way. */
+    private void beginRefresh() {
+        if (!getForemostLane().hasSkippedInput()) {
+            markSkippedInput(staleness::isStale);
+        }
+        isRefreshing = true;
+    }
+
+    private void markSkippedInput(Predicate<Lane> filter) {
+        Stream.concat(listTentativeLanes().stream(), snapshots.stream())
+                .filter(filter)
+                .forEach(lane -> lane.recordSkippedInput(lane.getCursor()));
     }
 
     /** Returns whether a trailing lane that reads {@code readStreams} could only repeat the output of the foremost lane. */
@@ -347,34 +418,72 @@ final class LaneSet {
 
     /** Returns whether {@code lane} has history that the foremost lane has skipped, and would lack for long. */
     private boolean isRestoringHistory(Lane lane) {
-        return lookback > HORIZON && getForemostLane().hasSkippedInput() && !lane.hasSkippedInput();
+        return lookback > HORIZON && (isCatchingUp || getForemostLane().hasSkippedInput()) && !lane.hasSkippedInput();
     }
 
     /** While absent input blocks the lanes with the whole history, another one reads the backlog that is available. */
     private boolean tryForkHistoryLane(long nowNanos) {
-        if (!isRestoringHistory(getStableLane())) {
+        Lane parent = findHistoryLane();
+        if (parent == null) {
             return false;
         }
-        Lane parent = lanes.reversed().stream()
-                .filter(this::isRestoringHistory)
-                .findFirst()
-                .orElseThrow();
         long from = parent.getCursor();
-        if (parent.getState() != Lane.State.BLOCKED
-                || from < failedStepEnd
-                || parent.getFrontier()
-                        >= Math.min(overdueFrontier, getForemostLane().getFrontier())) {
+        long end = isCatchingUp
+                ? overdueFrontier
+                : Math.min(overdueFrontier, getForemostLane().getFrontier());
+        if (parent.getState() != Lane.State.BLOCKED || from < failedStepEnd || parent.getFrontier() >= end) {
             return false;
         }
-        BitSet unavailable = input.findCoverage(from, from + 1).unavailable();
-        // A root does not read even the available input, such as the open window of a later stage's scan. A root that
-        // the
-        // stable lanes are leaving far behind is replaced instead.
-        boolean isBlockedRoot = input.hasFixedRoot()
-                && parent.equals(getStableLane())
-                && input.getStableFrontier() < Math.min(overdueFrontier, Timestamps.add(parent.getFrontier(), HORIZON));
-        return (isBlockedRoot || !StreamSets.isSubset(unavailable, parent.getOmittedStreams()))
-                && tryAddChild(parent, new Fork(from, parent.getFrontier(), from, unavailable, false), nowNanos);
+        boolean isFirst = parent.equals(getStableLane());
+        // A root does not read even the available input, such as the open window of a later stage's scan.
+        boolean isRoot = isFirst && (isCatchingUp || input.hasFixedRoot()) && needsCommittedHistory(parent);
+        Fork fork =
+                new Fork(from, parent.getFrontier(), from, findUnavailableStreams(from), Timestamps.BEGINNING, false);
+        if (!isRoot && (isRefreshing || isCatchingUp) && from >= getStableLane().getFrontier()) {
+            fork = omitLaggingStreams(fork, parent, end);
+        }
+        if ((!isRoot && StreamSets.isSubset(fork.omittedStreams(), parent.getOmittedStreams()))
+                || !tryAddChild(parent, fork, nowNanos)) {
+            return false;
+        }
+        if (isFirst) {
+            staleness.recordHistoryStart(from, findUnavailableStreams(from));
+        }
+        return true;
+    }
+
+    /**
+     * A lane that reads a lagging source can have further input after every step, and so never gets ahead of it. If {@code parent} is near
+     * such a source, the result omits that until {@code end}. Its output begins later, so that the parent does not pass it in a fetch.
+     */
+    private Fork omitLaggingStreams(Fork fork, Lane parent, long end) {
+        BitSet lagging = StreamSets.computeIntersection(
+                findUnavailableStreams(Timestamps.add(fork.start(), NEAR_DISTANCE)), findUnavailableStreams(end - 1));
+        BitSet omitted = StreamSets.computeUnion(fork.omittedStreams(), lagging);
+        long outputFrom = Math.min(fork.outputFrom() / 2 + end / 2, Timestamps.add(fork.outputFrom(), HORIZON));
+        return StreamSets.isSubset(lagging, parent.getOmittedStreams()) || fork.start() < Timestamps.MIN_ROW_TIME
+                ? fork
+                : new Fork(fork.start(), outputFrom, fork.dueEnd(), omitted, end, false);
+    }
+
+    /**
+     * Returns how far a step for the history can read all but {@code absentStreams}: towards {@code limit}, so that it fetches ahead, and past
+     * other changes before {@code minLimit}. A step that ended at the start of the buffer or of a lagging source's absence would never gain on it.
+     */
+    private long findHistoryStepLimit(Lane lane, BitSet absentStreams, long minLimit, long limit) {
+        long end = lane.getCursor();
+        while (end < minLimit) {
+            LaneInput.Coverage coverage = input.findCoverage(end, end == lane.getCursor() ? limit : minLimit);
+            if (!absentStreams.equals(StreamSets.computeUnion(coverage.unavailable(), lane.getExcludedStreams()))) {
+                break;
+            }
+            end = coverage.to();
+        }
+        return end;
+    }
+
+    private BitSet findUnavailableStreams(long time) {
+        return input.findCoverage(time, time + 1).unavailable();
     }
 
     /** A new lane reads what is buffered. Only a trailing one fetches, and only if the overdue input itself is not buffered. */
@@ -462,6 +571,7 @@ final class LaneSet {
                 outputFrom,
                 dueEnd,
                 parent.getOmittedStreams(),
+                Timestamps.BEGINNING,
                 Timestamps.subtract(outputFrom, lookback) > parent.getCursor());
     }
 
@@ -528,7 +638,13 @@ final class LaneSet {
         }
         Lane snapshot = lane.createChild(
                 lane.getNumber(),
-                new Fork(lane.getCursor(), lane.getCursor(), Timestamps.BEGINNING, lane.getOmittedStreams(), false),
+                new Fork(
+                        lane.getCursor(),
+                        lane.getCursor(),
+                        Timestamps.BEGINNING,
+                        lane.getOmittedStreams(),
+                        Timestamps.BEGINNING,
+                        false),
                 input.getStreams(),
                 nowNanos);
         if (snapshots.size() == MAX_SNAPSHOT_COUNT) {

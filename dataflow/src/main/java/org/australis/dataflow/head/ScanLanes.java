@@ -37,9 +37,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private final SUnion union;
     private final LaneDriver driver;
     private final LaneSet lanes;
-    private final LaneSet replicaLanes;
-    private final LaneDriver replicaDriver;
-    private final StalenessTimer staleness = new StalenessTimer();
+    private final ChainedRun replica;
     private final Runnable tickListener;
     private final long rootTime;
     private final boolean hasStableRoot;
@@ -52,11 +50,16 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private boolean isPaused;
     private boolean isClosed;
 
-    /** {@code root} has output from {@code outputFrom} on. Unless {@code hasStableRoot}, it lacks all earlier input. */
-    ScanLanes(Head replica, LaneOperators root, long outputFrom, boolean hasStableRoot, EventLog log) {
+    /** {@code root} has output from {@code outputFrom} on. Unless {@code hasStableRoot}, it lacks all earlier input. A successor first catches up. */
+    ScanLanes(
+            ChainedRun replica,
+            LaneOperators root,
+            long outputFrom,
+            boolean hasStableRoot,
+            boolean isSuccessor,
+            EventLog log) {
         context = replica.context;
-        replicaLanes = replica.lanes;
-        replicaDriver = replica.driver;
+        this.replica = replica;
         DeployedQuery query = replica.query;
         OriginTimeline timeline = replica.union.getTimeline();
         this.log = log;
@@ -80,6 +83,9 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 replica.output,
                 new ScanErrorCounter());
         lanes = driver.getStates().getLanes();
+        if (isSuccessor) {
+            lanes.beginCatchUp();
+        }
         announcedLanes.put(
                 lanes.getStableLane(),
                 new AnnouncedLane(hasStableRoot ? LaneEvent.STABLE_ROOT : LaneEvent.EMPTY_STATE));
@@ -124,27 +130,34 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     @Override
     public void setDemand(boolean newIsNeeded, boolean newAllowsSnapshots, long frontier) {
         allowsSnapshots = newAllowsSnapshots;
-        isNeeded = newIsNeeded;
+        // A correction that no input blocks supplies the history itself.
+        isNeeded = newIsNeeded && (!hasStableRoot || !isCatchingUp() || replica.isBlocked() || replica.awaitsSource());
+        // The stages' roots have all input before the root time, so the scans must read it too.
+        isNeeded &= !hasStableRoot || !isCatchingUp() || union.getStableFrontier() >= rootTime;
         resultFrontier = frontier;
     }
 
     @Override
     public boolean isOutdated() {
-        Lane stable = replicaLanes.getStableLane();
-        boolean isStale = staleness.checkStaleness(
-                lanes,
-                stable,
-                union.getStableFrontier(),
-                context.environment().clock().monotonicNanos(),
-                LaneSet.HORIZON / 2);
-        boolean lacksHistory = lanes.getLookback() > LaneSet.HORIZON
-                && lanes.getForemostLane().hasSkippedInput()
-                && stable.getFrontier() >= Timestamps.add(lanes.getStableLane().getFrontier(), LaneSet.HORIZON)
-                && union.getStableFrontier() < Timestamps.add(stable.getFrontier(), LaneSet.HORIZON)
-                && replicaDriver.isStableLaneBlocked();
-        // Further behind, the new tree would begin by skipping input, and its first output would be worse.
-        boolean isNear = lanes.getForemostLane().getFrontier() <= Timestamps.add(stable.getFrontier(), LaneSet.HORIZON);
-        return (isStale && isNear && stable.getFrontier() > rootTime) || lacksHistory;
+        if (lanes.getLookback() <= LaneSet.HORIZON || isCatchingUp()) {
+            return false;
+        }
+        if (!hasStableRoot) {
+            // An unbounded lookback would need all input that the table has retained.
+            return lanes.getLookback() != Timestamps.END
+                    && lanes.getForemostLane().getLookbackStart() < rootTime;
+        }
+        Lane historyLane = lanes.findHistoryLane();
+        long stableFrontier = replica.lanes.getStableLane().getFrontier();
+        return historyLane != null
+                && stableFrontier >= Timestamps.add(historyLane.getFrontier(), LaneSet.HORIZON)
+                && union.getStableFrontier() < Timestamps.add(stableFrontier, LaneSet.HORIZON)
+                && (lanes.isRefreshing() || replica.driver.isStableLaneBlocked());
+    }
+
+    @Override
+    public boolean isCatchingUp() {
+        return lanes.isCatchingUp();
     }
 
     @Override
@@ -164,7 +177,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
 
     @Override
     public boolean isReplayWaiting(Lane root) {
-        return replicaLanes.isStableLaneLate() && replicaLanes.getStableLane().isBetweenSteps();
+        return replica.lanes.isStableLaneLate() && replica.lanes.getStableLane().isBetweenSteps();
     }
 
     @Override
@@ -177,7 +190,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
 
     @Override
     public boolean hasEnded() {
-        return isClosed;
+        return isClosed || (!hasStableRoot && isCatchingUp() && isInputTrimmed());
     }
 
     @Override
@@ -242,6 +255,11 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
         }
         lane.label = label;
         outputFrontier = Math.max(outputFrontier, span.to());
+    }
+
+    private boolean isInputTrimmed() {
+        long cursor = lanes.getForemostLane().getCursor();
+        return union.getInputs().getReaders().stream().anyMatch(reader -> reader.isTrimmed(cursor));
     }
 
     private void confirmOutput() {

@@ -43,6 +43,8 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
     /** A shorter backlog is not worth the round trips of a job. */
     private final long minBacklogDuration;
 
+    private final LagDetector lag;
+
     private @Nullable ReplayReader reader;
 
     /** After a failure, the lane reads rows itself until its frontier is beyond this one and {@link #retryNanos} has passed. */
@@ -77,6 +79,7 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
         areAllScansStateful = stage.inputs().stream()
                 .allMatch(scan -> query.getScan(scan.index()).lookback() > 0);
         minBacklogDuration = timeouts.sessionTimeoutNanos();
+        lag = new LagDetector(minBacklogDuration);
         retryDelayNanos = timeouts.retryIntervalNanos();
         role = service.getRoles()
                 .addRole(fragment, () -> query.getReplicas(fragment.stage(), fragment.partition()), this::updateRole);
@@ -225,7 +228,11 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
 
     /** Live input can also be far ahead in event time, so a current lane is behind only once its input has become backlog. */
     private boolean isBehind(long from, long minDuration) {
-        return Math.max(union.getLiveFrontier(), union.getStableFrontier()) > Timestamps.add(from, minDuration)
+        // No replay gets ahead of a source that lags.
+        long end = lag.isLagging()
+                ? union.getStableFrontier()
+                : Math.max(union.getLiveFrontier(), union.getStableFrontier());
+        return end > Timestamps.add(from, minDuration)
                 && (role.getState() != ReplayRole.State.CURRENT
                         || driver.findPriority(getState().getLane()).isBacklog());
     }
@@ -250,6 +257,7 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
     }
 
     private void updateRole() {
+        lag.recordFrontier(union.getStableFrontier(), getNowNanos());
         long frontier = getState().getOutputFrontier();
         if (getState().isStepStarted()) {
             role.recordJobProgress();

@@ -1,42 +1,102 @@
 package org.australis.dataflow.head;
 
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
 
 /**
- * Measures for how long fresh output has lacked input that a stable lane has read. That ends by itself in a correction,
- * and within a short lookback. It does not while a source steadily lags, such as that of the versions of a temporal join.
+ * Measures for how long the foremost lane has been stale: it still omits a stream whose earlier input has arrived behind it. That lasts
+ * while a source steadily lags, such as that of the versions of a temporal join, because the lanes that wait for it never pass that lane.
  */
 final class StalenessTimer {
-    /** A stable lane that is further behind the commits lacks processing time, not input. */
-    private static final long MAX_COMMIT_LAG = LaneSet.HORIZON / 8;
+    /** A check can examine the coverage of every absent span. */
+    private static final long CHECK_INTERVAL_NANOS = Timestamps.SECOND / 2;
 
+    /** The streams of one fault return within this time. */
+    private static final long RETURN_DELAY_NANOS = Timestamps.SECOND;
+
+    private final LaneInput input;
+    private final long minTime;
+
+    private long nextCheckNanos = Long.MIN_VALUE;
     private long dueNanos = Long.MAX_VALUE;
 
-    /** A stable lane that stands still waits for an outage to end, not for a lagging source. */
-    private long dueCursor;
+    /** Where the last lane for the history has left the stable lane, and the streams that were unavailable there. */
+    private long historyStart;
 
-    /**
-     * Returns whether the foremost of {@code lanes} has lacked such input of {@code stableLane} at every call for {@code minNanos}, and for as
-     * long as the distance between the two was at first. Repeating that distance then costs at most one further lane.
-     */
-    boolean checkStaleness(LaneSet lanes, Lane stableLane, long committedFrontier, long nowNanos, long minNanos) {
-        Lane foremost = lanes.getForemostLane();
-        long cursor = stableLane.getCursor();
-        boolean isStale = lanes.getLookback() > LaneSet.HORIZON
-                && committedFrontier <= Timestamps.add(cursor, MAX_COMMIT_LAG)
-                && foremost.getFrontier() > cursor
-                && foremost.getAbsences().overlapsSpan(foremost.getLookbackStart(), cursor);
-        if (!isStale) {
-            restart();
-        } else if (dueNanos == Long.MAX_VALUE) {
-            long distance = Timestamps.subtract(foremost.getFrontier(), cursor);
-            dueNanos = Timestamps.add(nowNanos, Math.max(minNanos, distance));
-            dueCursor = Timestamps.add(cursor, distance / 2);
-        }
-        return nowNanos >= dueNanos && cursor >= dueCursor;
+    private BitSet historyOmissions = StreamSets.EMPTY;
+    private long returnNanos = Long.MAX_VALUE;
+
+    /** No lane can read the input before {@code minTime}. */
+    StalenessTimer(LaneInput input, long minTime) {
+        this.input = input;
+        this.minTime = minTime;
     }
 
-    void restart() {
-        dueNanos = Long.MAX_VALUE;
+    /**
+     * Returns true, and restarts, once the last of {@code lanes} has been stale for {@code minNanos}, and for as long as its distance to
+     * an up-to-date state then was. Repeating that distance then costs at most one further lane.
+     */
+    boolean checkStaleness(List<Lane> lanes, long nowNanos, long minNanos) {
+        if (nowNanos < nextCheckNanos) {
+            return false;
+        }
+        nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+        if (isStale(lanes.getLast())) {
+            long cursor = lanes.stream()
+                    .filter(lane -> !isStale(lane))
+                    .mapToLong(Lane::getCursor)
+                    .reduce(input.getStableFrontier(), Math::max);
+            long distance = Timestamps.subtract(lanes.getLast().getFrontier(), cursor);
+            dueNanos = Math.min(dueNanos, Timestamps.add(nowNanos, Math.max(minNanos, distance)));
+        } else {
+            dueNanos = Long.MAX_VALUE;
+        }
+        boolean isDue = nowNanos >= dueNanos;
+        dueNanos = isDue ? Long.MAX_VALUE : dueNanos;
+        return isDue;
+    }
+
+    void recordHistoryStart(long time, BitSet unavailableStreams) {
+        historyStart = time;
+        historyOmissions = unavailableStreams;
+        returnNanos = Long.MAX_VALUE;
+    }
+
+    /**
+     * Returns true once if streams that the lane for the history has omitted are available, for example because a restarted head has opened
+     * their sessions, while others still block {@code stableLane}.
+     */
+    boolean checkReturnedHistory(Lane stableLane, long nowNanos) {
+        if (historyOmissions.cardinality() < 2 || stableLane.getCursor() != historyStart) {
+            return false;
+        }
+        BitSet unavailable = input.findCoverage(historyStart, historyStart + 1).unavailable();
+        boolean hasReturned = !unavailable.isEmpty() && !StreamSets.isSubset(historyOmissions, unavailable);
+        returnNanos = hasReturned ? Math.min(returnNanos, nowNanos) : Long.MAX_VALUE;
+        if (nowNanos - RETURN_DELAY_NANOS < returnNanos) {
+            return false;
+        }
+        historyOmissions = StreamSets.EMPTY;
+        return true;
+    }
+
+    void renumberStreams(UnaryOperator<BitSet> mapping) {
+        historyOmissions = mapping.apply(historyOmissions);
+    }
+
+    boolean isStale(Lane lane) {
+        for (StreamSpans.Run run :
+                lane.getAbsences().listRuns(Math.max(minTime, lane.getLookbackStart()), lane.getCursor())) {
+            BitSet omitted = StreamSets.computeIntersection(run.streams(), lane.getOmittedStreams());
+            if (!omitted.isEmpty()
+                    && !StreamSets.isSubset(
+                            omitted,
+                            input.findCoverage(run.from(), run.from() + 1).unavailable())) {
+                return true;
+            }
+        }
+        return false;
     }
 }

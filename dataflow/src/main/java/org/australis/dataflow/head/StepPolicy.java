@@ -97,6 +97,7 @@ final class StepPolicy {
                                 || lanes.hasOverdueInput(lanes.getForemostLane())
                                 || isAboutToBeReplaced(lane)
                                 || (lane.getCursor() < committedFrontier
+                                        && !lanes.needsCommittedHistory(lane)
                                         && findPriority(lane).isBacklog())));
     }
 

@@ -9,10 +9,11 @@ import org.australis.core.io.Timeouts;
 import org.junit.jupiter.api.Test;
 
 class TreeSuspensionTest {
-    private static final LaneTree TREE = new LaneTree(7, new Route(PlanFragment.FIRST, "head", List.of()), true, 0);
+    private static final LaneTree TREE = new LaneTree(7, new Route(PlanFragment.FIRST, "head", List.of()), true, 0, 0);
 
     private final TreeSuspension suspension = new TreeSuspension(TREE, Timeouts.DEFAULT, 0);
     private long nowNanos;
+    private boolean hasSteadyLag;
 
     @Test
     void treePausesOnlyOnceItsOutputStaysLate() {
@@ -33,6 +34,13 @@ class TreeSuspensionTest {
         assertThat(runSeconds(10, false, false, _ -> 1)).isFalse();
     }
 
+    @Test
+    void lateTreeResumesWhenTheCorrectionFollowsALaggingSource() {
+        assertThat(runSeconds(20, false, true, LongUnaryOperator.identity())).isTrue();
+        hasSteadyLag = true;
+        assertThat(runSeconds(1, false, true, LongUnaryOperator.identity())).isFalse();
+    }
+
     /** Returns whether the tree is suspended at the end. {@code resultFrontier} is a function of the time. */
     private boolean runSeconds(
             int secondCount, boolean isTimely, boolean lacksInput, LongUnaryOperator resultFrontier) {
@@ -44,11 +52,16 @@ class TreeSuspensionTest {
                     ids,
                     isTimely ? ids : List.of(),
                     List.of(),
+                    List.of(),
                     false,
                     false,
                     false,
                     resultFrontier.applyAsLong(nowNanos));
-            isSuspended = suspension.checkSuspension(demand, lacksInput, nowNanos);
+            isSuspended = suspension.checkSuspension(
+                    demand,
+                    new LocalReplica.Condition(Timeliness.BLOCKED, false, true, false, lacksInput, hasSteadyLag),
+                    false,
+                    nowNanos);
         }
         return isSuspended;
     }
