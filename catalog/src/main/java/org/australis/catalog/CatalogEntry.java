@@ -68,9 +68,16 @@ final class CatalogEntry {
     /** Synchronized because planning reads snapshots outside the event loop. */
     synchronized <T> T decodeValue(Class<T> type) {
         if (decodedValue == null) {
-            decodedValue = Json.decode(inflateValue(), type);
+            byte[] json = inflateValue();
+            jsonBytes = json.length;
+            decodedValue = Json.decode(json, type);
         }
         return type.cast(decodedValue);
+    }
+
+    /** Returns 0 until the value is decoded. */
+    synchronized int getDecodedJsonBytes() {
+        return decodedValue == null ? 0 : jsonBytes;
     }
 
     synchronized int computeJsonBytes() {

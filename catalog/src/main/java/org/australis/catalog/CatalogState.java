@@ -126,6 +126,18 @@ public final class CatalogState implements CatalogSnapshot {
                 .sum();
     }
 
+    /** Returns the heap that the entries take now. A decoded value takes twice its JSON, unless it is the Base64 of {@code binaryKind}. */
+    public long estimateHeapBytes(CatalogKind<?> binaryKind) {
+        String binaryPrefix = binaryKind.toKey("");
+        long byteCount = 0;
+        for (CatalogEntry entry : entriesByKey.values()) {
+            long jsonBytes = entry.getDecodedJsonBytes();
+            byteCount += entry.getSizeBytes()
+                    + (entry.getKey().startsWith(binaryPrefix) ? jsonBytes * 3 / 4 : jsonBytes * 2);
+        }
+        return byteCount;
+    }
+
     /** Returns the version of each key, apart from those of {@code omittedKinds}. */
     Map<String, Long> listEntryVersions(List<CatalogKind<?>> omittedKinds) {
         return entriesByKey.values().stream()

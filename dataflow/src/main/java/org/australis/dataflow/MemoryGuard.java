@@ -15,7 +15,7 @@ final class MemoryGuard {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryGuard.class);
 
     /** The programs, lanes, readers and files of a replica without state. */
-    private static final long REPLICA_BYTES = 12 << 10;
+    private static final long REPLICA_BYTES = 20 << 10;
 
     /** What the guard needs of a replica. */
     interface Replica {
@@ -35,6 +35,10 @@ final class MemoryGuard {
     private final LaneMemory lanes;
     private final long maxQuotaBytes;
     private final long minQuotaBytes;
+
+    /** A failure is permanent, and a node beyond its budget is only slow. So stable state yields only near the end of the heap. */
+    private final long toleranceBytes;
+
     private final HeapBudget.Account replicaAccount;
     private final HeapBudget.Account stateAccount;
 
@@ -44,6 +48,7 @@ final class MemoryGuard {
         this.lanes = lanes;
         maxQuotaBytes = environment.capacities().heapBytes() * 3 / 8;
         minQuotaBytes = environment.capacities().getFragmentQuotaBytes();
+        toleranceBytes = environment.capacities().heapBytes() / 6;
         replicaAccount = environment.heap().openAccount(HeapBudget.Holder.REPLICAS);
         stateAccount = environment.heap().openAccount(HeapBudget.Holder.STABLE_STATE);
     }
@@ -53,7 +58,7 @@ final class MemoryGuard {
         replicaAccount.setBytes(REPLICA_BYTES * replicas.size());
         stateAccount.setBytes(
                 replicas.stream().mapToLong(Replica::estimateStateBytes).sum());
-        long quotaBytes = Math.clamp(stateAccount.computeLimitBytes(), minQuotaBytes, maxQuotaBytes);
+        long quotaBytes = Math.clamp(stateAccount.computeLimitBytes() + toleranceBytes, minQuotaBytes, maxQuotaBytes);
         if (stateAccount.getBytes() > quotaBytes) {
             failLargestReplicas(quotaBytes);
         }

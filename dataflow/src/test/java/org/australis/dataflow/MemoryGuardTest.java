@@ -166,6 +166,12 @@ class MemoryGuardTest {
         assertThat(large.failure).isNull();
 
         environment.heap().openAccount(HeapBudget.Holder.CATALOG).setBytes(60 * MEBIBYTE);
+        small.tentativeBytes = MEBIBYTE;
+        guard.enforceQuotas();
+        assertThat(fragments).allMatch(fragment -> fragment.failure == null);
+        assertThat(small.tentativeBytes).isPositive();
+
+        environment.heap().openAccount(HeapBudget.Holder.CATALOG).setBytes(45 * MEBIBYTE);
         guard.enforceQuotas();
         assertThat(fragments).filteredOn(fragment -> fragment.failure != null).containsExactly(large);
     }

@@ -12,6 +12,8 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
 import org.australis.core.io.HeapBudget;
 import org.australis.node.ClusterNode;
 import org.australis.protocol.admin.ClusterStatus;
@@ -134,6 +136,34 @@ class SharedHeapTest {
                         .mapToObj(index -> script.listFragments("q" + index))
                         .flatMap(List::stream))
                 .allMatch(fragment -> fragment.checkpointTime() == 9 * SECOND);
+    }
+
+    @Test
+    void unusedReferenceTablesFailNoQuery() {
+        createQueries(4, LAG_OF_TEXT);
+        RecordReader reader = script.subscribe("q0", BEGINNING);
+        fixture.sendLiveRows(0, 9, 500, false);
+        int rowCount = 400_000;
+        double[] amounts =
+                IntStream.range(0, rowCount).mapToDouble(row -> row % 7 / 3.0).toArray();
+
+        for (int index = 0; index < 6; index++) {
+            script.cluster.executeSql("CREATE REFERENCE TABLE amounts" + index + " (amount DOUBLE NOT NULL)");
+            script.cluster.await(script.cluster
+                    .getAdmin()
+                    .loadReferenceTable(
+                            "amounts" + index,
+                            new Batch(rowCount, new long[rowCount], new Column[] {new Column.Doubles(amounts, null)})));
+        }
+        fixture.sendLiveRows(9, 11, 1, false);
+
+        script.waitUntilStable(reader, 11);
+        assertThat(IntStream.range(0, 4)
+                        .mapToObj(index -> script.listFragments("q" + index))
+                        .flatMap(List::stream))
+                .allMatch(fragment -> fragment.failure().isEmpty()
+                        && script.cluster.getEndpoint(fragment.node()).heap().getBytes(HeapBudget.Holder.CATALOG)
+                                < 1 << 20);
     }
 
     private long countCheckpointBytes(String node) {

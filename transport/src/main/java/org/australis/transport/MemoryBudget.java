@@ -66,7 +66,9 @@ public final class MemoryBudget {
      * reservations in other budgets, such as that of its body.
      */
     private boolean allowsOverdraft() {
-        return holder == HeapBudget.Holder.REQUESTS && computeSharedBytes() >= -heap.getHeapBytes() / 16;
+        return holder == HeapBudget.Holder.REQUESTS
+                && account.getHolderBytes() - account.getBytes()
+                        <= Math.max(0, account.computeLimitBytes()) + heap.getHeapBytes() / 16;
     }
 
     private AustralisException createFullNodeError(long byteCount) {

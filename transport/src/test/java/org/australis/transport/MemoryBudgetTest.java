@@ -44,7 +44,7 @@ class MemoryBudgetTest {
 
     @Test
     void fullNodeTakesSmallRequestsAndOneLargeOneAtATime() {
-        state.setBytes(160 * MEBIBYTE);
+        state.setBytes(190 * MEBIBYTE);
         MemoryBudget.Reservation segment = segments.reserveBytes(32 * MEBIBYTE);
 
         assertThatThrownBy(() -> scripts.reserveBytes(20 * MEBIBYTE)).hasMessageContaining("memory budget");

@@ -209,10 +209,12 @@ public final class LaneMemory {
         return computeFreeBytes(countStableBytes());
     }
 
-    /** The heap budget has the stable state of the last periodic check, so {@code stableBytes} replaces that. */
+    /** The heap budget has the stable state of the last periodic check, so {@code stableBytes} replaces that. Small lanes always get a 32nd. */
     private long computeFreeBytes(long stableBytes) {
         long sharedBytes = account.computeLimitBytes() + heap.getBytes(HeapBudget.Holder.STABLE_STATE);
-        return Math.min(quotaBytes, sharedBytes) - stableBytes - totalUsage.countBytes();
+        return Math.min(quotaBytes, Math.max(sharedBytes, stableBytes + heap.getHeapBytes() / 32))
+                - stableBytes
+                - totalUsage.countBytes();
     }
 
     private Map.Entry<Holder, Usage> findLargest(ToLongFunction<Usage> measure) {

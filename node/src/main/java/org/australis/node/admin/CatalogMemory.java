@@ -2,15 +2,13 @@ package org.australis.node.admin;
 
 import org.australis.catalog.CatalogState;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.HeapBudget;
 import org.australis.transport.Endpoint;
 
 /** Counts the heap that a node needs for what the catalog defines: its entries, the streams, and the reference tables of its replicas. */
 public final class CatalogMemory {
-    /** See {@link CatalogLimits}. */
-    private static final int BYTES_PER_JSON_BYTE = 2;
-
     /** The state of a stream at an ingest member and in the readers of its table. */
     private static final int BYTES_PER_STREAM = 512;
 
@@ -28,13 +26,14 @@ public final class CatalogMemory {
         long streamCount = snapshot.list(TableEntry.KIND).stream()
                 .mapToLong(table -> table.streams().size())
                 .sum();
-        entryAccount.setBytes(BYTES_PER_JSON_BYTE * snapshot.computeJsonBytes() + BYTES_PER_STREAM * streamCount);
         referenceAccount.setBytes(ReferenceMemory.estimateBytes(
                 snapshot.list(QueryEntry.KIND).stream()
                         .filter(query -> !query.plan().referenceTables().isEmpty() && hasLocalReplica(query))
                         .map(QueryEntry::plan)
                         .toList(),
                 snapshot));
+        // The lookups above have decoded the entries that this node uses.
+        entryAccount.setBytes(snapshot.estimateHeapBytes(ReferenceTableEntry.KIND) + BYTES_PER_STREAM * streamCount);
     }
 
     private boolean hasLocalReplica(QueryEntry query) {
