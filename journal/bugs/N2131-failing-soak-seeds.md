@@ -6,3 +6,16 @@ Status: open
 - **At c852ee72,** 8 of 400 seeds from 91000000 fail. 91000049 has a wrong status. 91000078, 91000167, 91000229, 91000313, 91000343, 91000370 and 91000390 are late. None is diagnosed.
 - **Related, and not examined:** U18, a `stable` status 3 s after a source became unreachable, on an earlier runtime; and a live row that never arrived in seed 61754 of 38feb5bf.
 - **Test.** `LatenessSimulationTest` has one late seed (K33). No test has a wrong status (N992).
+
+## Causes at 341cd51f
+
+22 of 1,500 seeds from 94000000 failed, none on safety. Those with steps of 1 to 7 rows ran again with steps of the default size and all other draws unchanged.
+
+| Seeds | Cause |
+|---|---|
+| 13, and 93000133 and 93000177 | **They pass with default steps.** A simulated background step takes about 10 ms whatever its size. If one timestamp has more rows than a step, about 20 empty steps halve the distance to it, so such a correction is slower than its input. |
+| 94000655, 94000735, and 91000049 | A stream was absent from one of two scans of its table (N2565). |
+| 94001171 | A replica returned from a split just as its peer paused. It reached one region 0.5 s after the other, and its correction brought the missing rows 0.1 s late. |
+| 94000026, and 93000215 | Read, not traced: rebooted ingest members wait for a catalog majority, which the guarantees allow and `Isolation` does not. |
+| 94001230 | `correcting` instead of `stalled`, beside a silent source and a crash of its replica (N992). Not traced. |
+| 94000278, 94000342, 94000609, 94001033 | Late rows during overlapping or one-way faults. Not traced. |

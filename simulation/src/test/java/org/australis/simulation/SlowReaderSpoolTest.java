@@ -18,6 +18,7 @@ import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowReaderSpoolTest {
     private static final int SECOND_COUNT = 300;
@@ -44,6 +45,14 @@ class SlowReaderSpoolTest {
         assertThat(eventStates.subList(40, eventStates.size()))
                 .contains(FeedState.CORRECTING)
                 .doesNotContain(FeedState.STABLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "U17", withExceptions = AssertionError.class)
+    void newReaderOfAnOldRecordIsNotStableAfterASecond() {
+        readRecordSlowly();
+
+        assertThat(eventStates.subList(10, 20)).doesNotContain(FeedState.STABLE);
     }
 
     /** Reads one block of a record of 30 MB per 100 ms, and returns the peak size of the reader's files. */
