@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,6 +173,41 @@ class SelectProcessTest {
             }
 
             assertThat(readIds(results.getLast())).hasSizeGreaterThanOrEqualTo(150_000);
+            // A portal keeps no rows of its failed SELECT beyond the 1,000 that the client has fetched.
+            ResultSet failedResult = results.get(8);
+            for (int row = 0; row < 1_000; row++) {
+                assertThat(failedResult.next()).isTrue();
+            }
+            assertThatThrownBy(failedResult::next).hasMessageContaining("whose clients do not read");
+        }
+    }
+
+    @Test
+    void finishedPortalsOfALargeViewKeepNoPlan() throws SQLException {
+        node.client.executeSql("CREATE TABLE spectra (ts TIMESTAMP(6) NOT NULL"
+                + IntStream.range(0, 900)
+                        .mapToObj(index -> ", c" + index + " DOUBLE")
+                        .collect(Collectors.joining())
+                + "); CREATE VIEW flagged AS "
+                + IntStream.range(0, 60)
+                        .mapToObj(index -> "SELECT * FROM spectra WHERE c" + index + " > 1")
+                        .collect(Collectors.joining(" UNION ALL ")));
+        List<Connection> connections = new ArrayList<>();
+        try {
+            for (int index = 0; index < 45; index++) {
+                connections.add(connectJdbc());
+                connections.getLast().setAutoCommit(false);
+                Statement statement = connections.getLast().createStatement();
+                // The driver then uses the unnamed portal, which it does not close.
+                statement.setFetchSize(0);
+
+                assertThat(readIds(statement.executeQuery("SELECT COUNT(*) FROM flagged")))
+                        .containsExactly(0);
+            }
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
         }
     }
 

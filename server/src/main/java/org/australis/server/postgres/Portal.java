@@ -3,6 +3,7 @@ package org.australis.server.postgres;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -13,10 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a command, whose rows a client can fetch in several parts. */
 final class Portal implements AutoCloseable {
-    private final Command command;
+    /** Null once a SELECT or a listing has begun, since it can be large and the portal lasts until its transaction ends. */
+    private @Nullable Command command;
+
+    private final @Nullable Schema schema;
     private final IntPredicate isBinary;
     private @Nullable SelectCursor cursor;
-    private Batch rows = Batch.EMPTY;
+
+    /** Null once the cursor has failed. A failed SELECT is in no budget, so its rows must not stay. */
+    private final AtomicReference<@Nullable Batch> heldRows = new AtomicReference<>(Batch.EMPTY);
+
     private int rowIndex;
     private boolean isFinished;
 
@@ -24,14 +31,23 @@ final class Portal implements AutoCloseable {
     Portal(Command command, IntPredicate isBinary) {
         this.command = command;
         this.isBinary = isBinary;
+        schema = command.findSchema();
         if (command instanceof Command.Listing listing) {
-            rows = listing.rows();
+            heldRows.set(listing.rows());
         }
     }
 
     @Nullable
     Schema findSchema() {
-        return command.findSchema();
+        return schema;
+    }
+
+    /** Returns the memory that no SELECT counts: a statement that has not begun, or the rows of a listing. */
+    long estimateBytes() {
+        if (command instanceof Command.Select select) {
+            return select.select().byteCount();
+        }
+        return cursor != null ? 0 : Objects.requireNonNull(heldRows.get()).estimateBytes();
     }
 
     boolean isBinaryColumn(int column) {
@@ -39,7 +55,7 @@ final class Portal implements AutoCloseable {
     }
 
     void describe(MessageSender sender) {
-        sender.sendRowDescription(command.findSchema(), isBinary);
+        sender.sendRowDescription(schema, isBinary);
     }
 
     /** Sends up to {@code maxRowCount} further rows, and whether those were the last. A completion of {@code cancellation} ends a SELECT. */
@@ -57,16 +73,26 @@ final class Portal implements AutoCloseable {
             }
             return;
         }
-        if (command instanceof Command.Select select && !isFinished) {
-            SelectCursor current = cursor != null ? cursor : select.select().openCursor();
-            cursor = current;
+        if (command instanceof Command.Select select) {
+            cursor = select.select().openCursor();
+            cursor.addCancellationListener(_ -> heldRows.set(null));
+        }
+        command = null;
+        SelectCursor current = cursor;
+        if (current != null && !isFinished) {
             Futures.addCallbacks(
                     cancellation, _ -> current.cancel(PostgresException.createCancellation()), current::cancel);
         }
-        Schema schema = Objects.requireNonNull(command.findSchema());
         long rowCount = 0;
-        for (; rowCount < maxRowCount && awaitRow(sender); rowCount++) {
-            sender.sendRow(schema, rows, rowIndex++, isBinary);
+        for (Batch rows = heldRows.get(); rowCount < maxRowCount && !isFinished; rowCount++) {
+            if (rows == null || rowIndex == rows.rowCount()) {
+                rows = readNextRows(sender);
+            }
+            isFinished = rows.isEmpty();
+            if (isFinished) {
+                break;
+            }
+            sender.sendRow(Objects.requireNonNull(schema), rows, rowIndex++, isBinary);
         }
         if (isFinished) {
             sender.sendStrings('C', "SELECT " + rowCount);
@@ -82,19 +108,19 @@ final class Portal implements AutoCloseable {
         }
     }
 
-    private boolean awaitRow(MessageSender sender) {
-        if (rowIndex == rows.rowCount() && cursor != null && !isFinished) {
-            try {
-                rows = cursor.readBatch().join();
-            } catch (CompletionException exception) {
-                throw Futures.unwrapError(exception);
-            }
-            rowIndex = 0;
-            if (rows.isEmpty() && !cursor.getCompleteness().isEmpty()) {
-                sender.sendNotice(cursor.getCompleteness());
-            }
+    /** Returns an empty batch after the last row, and throws the failure of the cursor. */
+    private Batch readNextRows(MessageSender sender) {
+        Batch rows;
+        try {
+            rows = cursor == null ? Batch.EMPTY : cursor.readBatch().join();
+        } catch (CompletionException exception) {
+            throw Futures.unwrapError(exception);
         }
-        isFinished = rowIndex == rows.rowCount();
-        return !isFinished;
+        heldRows.updateAndGet(previous -> previous == null ? null : rows);
+        rowIndex = 0;
+        if (rows.isEmpty() && cursor != null && !cursor.getCompleteness().isEmpty()) {
+            sender.sendNotice(cursor.getCompleteness());
+        }
+        return rows;
     }
 }

@@ -35,6 +35,10 @@ final class PostgresSession {
     private final Channel channel;
     private final MessageSender sender;
     private final MemoryBudget budget;
+
+    /** A portal reserves at most this for what its text expands to, so that one of any size fits the budget, but not two. */
+    private final long maxPortalBytes;
+
     private final TransactionState transaction;
     private final CommandParser parser;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
@@ -49,10 +53,12 @@ final class PostgresSession {
         final Portal portal;
         final PreparedStatement statement;
         final MemoryBudget.Reservation reservation;
+        final long textBytes;
         /** Whether the client is known to decode the rows by their own columns. */
         boolean hasKnownColumns;
 
-        OpenPortal(Portal portal, PreparedStatement statement, MemoryBudget.Reservation reservation) {
+        OpenPortal(Portal portal, PreparedStatement statement, MemoryBudget.Reservation reservation, long textBytes) {
+            this.textBytes = textBytes;
             this.portal = portal;
             this.statement = statement;
             this.reservation = reservation;
@@ -70,6 +76,7 @@ final class PostgresSession {
         this.channel = channel;
         this.sender = sender;
         this.budget = budget;
+        maxPortalBytes = node.endpoint().heap().getHeapBytes() / 12;
         this.transaction = transaction;
         parser = new CommandParser(node, this, sender, transaction);
     }
@@ -194,6 +201,7 @@ final class PostgresSession {
                     open.hasKnownColumns = true;
                 }
                 open.portal.execute(sender, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, cancellation);
+                resizeReservation(open);
             }
             case 'C' -> {
                 if (message.readByte() == 'S') {
@@ -270,20 +278,26 @@ final class PostgresSession {
         String name = message.readString();
         PreparedStatement statement = getEntry(statements, "prepared statement", message.readString());
         closePortal(requireNewName(portals, "portal", name));
-        MemoryBudget.Reservation reservation = budget.reserveBytes(
-                ENTRY_OVERHEAD_BYTES + 16L * message.body().capacity() + statement.estimateBoundBytes());
+        long textBytes = ENTRY_OVERHEAD_BYTES + 16L * message.body().capacity() + statement.estimateBoundBytes();
+        MemoryBudget.Reservation reservation = budget.reserveBytes(textBytes);
         try {
             Command command =
                     parser.parseCommand(statement.getText(), readParameters(message, statement.getParameterOids()));
             Schema schema = command.findSchema();
             IntPredicate isBinary =
                     parseFormats(message.readList(message::readCount), schema == null ? 0 : schema.size());
-            portals.put(name, new OpenPortal(new Portal(command, isBinary), statement, reservation));
+            OpenPortal open = new OpenPortal(new Portal(command, isBinary), statement, reservation, textBytes);
+            resizeReservation(open);
+            portals.put(name, open);
         } catch (RuntimeException exception) {
             reservation.close();
             throw exception;
         }
         sender.sendMessage('2');
+    }
+
+    private void resizeReservation(OpenPortal open) {
+        open.reservation.resize(Math.max(open.textBytes, Math.min(open.portal.estimateBytes(), maxPortalBytes)));
     }
 
     private static List<Expression.Literal> readParameters(FrontendMessage message, List<Integer> oids) {

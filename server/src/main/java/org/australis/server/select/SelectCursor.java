@@ -70,7 +70,8 @@ public final class SelectCursor implements AutoCloseable {
         cancel(new AustralisException(AustralisException.Code.UNAVAILABLE, "the client of the SELECT has left"));
     }
 
-    void addCancellationListener(Consumer<AustralisException> listener) {
+    /** {@code listener} runs on any thread once the cursor has failed or is closed. */
+    public void addCancellationListener(Consumer<AustralisException> listener) {
         Futures.addCallbacks(cancellation, listener, listener);
     }
 

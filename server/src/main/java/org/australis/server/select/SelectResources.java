@@ -31,7 +31,7 @@ final class SelectResources {
         quotaBytes = Math.min(heapBytes / 8, 1L << 30);
         constantQuotaBytes = quotaBytes / maxStatementCount;
         budget = new MemoryBudget("the SELECTs", heapBytes / 6, heap, HeapBudget.Holder.SELECTS);
-        stepBudget = new MemoryBudget("the steps of the SELECTs", heapBytes, heap, HeapBudget.Holder.SELECTS);
+        stepBudget = new MemoryBudget("the plans and steps of the SELECTs", heapBytes, heap, HeapBudget.Holder.SELECTS);
         suspendedBudget = new MemoryBudget(
                 "the SELECTs whose clients do not read, and that are", heapBytes / 16, heap, HeapBudget.Holder.SELECTS);
         readSlots = new SlotQueue(Math.clamp(heapBytes / HEAP_BYTES_PER_SLOT, 2, maxStatementCount));
@@ -41,13 +41,15 @@ final class SelectResources {
         return quotaBytes;
     }
 
-    Grant openGrant(SelectCursor cursor) {
-        return new Grant(cursor);
+    /** Throws UNAVAILABLE if the heap budget lacks {@code statementBytes}, which the statement holds even while it waits for a slot. */
+    Grant openGrant(SelectCursor cursor, long statementBytes) {
+        return new Grant(cursor, stepBudget.reserveBytes(statementBytes));
     }
 
     /** What one statement holds. Only its computing thread may call it. */
     final class Grant implements AutoCloseable {
         private final SelectCursor cursor;
+        private final MemoryBudget.Reservation statementReservation;
         private final MemoryBudget.Reservation reservation = budget.reserveBytes(0);
         private final MemoryBudget.Reservation stepReservation = stepBudget.reserveBytes(0);
         private final MemoryBudget.Reservation suspendedReservation = suspendedBudget.reserveBytes(0);
@@ -57,8 +59,9 @@ final class SelectResources {
         /** The size of the batch that the client is receiving, if it is one large row. */
         private long sentRowBytes;
 
-        private Grant(SelectCursor cursor) {
+        private Grant(SelectCursor cursor, MemoryBudget.Reservation statementReservation) {
             this.cursor = cursor;
+            this.statementReservation = statementReservation;
         }
 
         /** Blocks until the statement may compute. */
@@ -143,6 +146,7 @@ final class SelectResources {
         public void close() {
             releaseSlot();
             reservation.close();
+            statementReservation.close();
             stepReservation.close();
             suspendedReservation.close();
         }
@@ -155,6 +159,7 @@ final class SelectResources {
         /** An idle statement must not keep memory that the continuous queries need. */
         private void requireCapacity() {
             reservation.requireCapacity();
+            statementReservation.requireCapacity();
             stepReservation.requireCapacity();
             suspendedReservation.requireCapacity();
         }

@@ -40,7 +40,7 @@ public final class SelectService implements AutoCloseable {
     private final Semaphore bindPermits = new Semaphore(1, true);
 
     /** A checked statement that can be run, on the catalog of the time of its check. */
-    public record PreparedSelect(Schema schema, Supplier<SelectCursor> starter) {
+    public record PreparedSelect(Schema schema, long byteCount, Supplier<SelectCursor> starter) {
         public SelectCursor openCursor() {
             return starter.get();
         }
@@ -74,7 +74,7 @@ public final class SelectService implements AutoCloseable {
                         Permission.READ_TABLES, "reading table " + name + "; that needs the role read_tables");
             }
         }
-        return new PreparedSelect(query.getSchema(), () -> startQuery(query, catalog, read));
+        return new PreparedSelect(query.getSchema(), query.estimateBytes(), () -> startQuery(query, catalog, read));
     }
 
     /** Returns how many SELECTs are running or waiting for their turn. */
@@ -124,7 +124,7 @@ public final class SelectService implements AutoCloseable {
     }
 
     private void runQuery(OneShotQuery query, SelectCatalog catalog, StoredData.CatalogRead read, SelectCursor cursor) {
-        try (SelectResources.Grant grant = resources.openGrant(cursor)) {
+        try (SelectResources.Grant grant = resources.openGrant(cursor, query.estimateBytes())) {
             grant.emitEnd(emitRows(query, catalog, read, cursor, grant));
         }
     }

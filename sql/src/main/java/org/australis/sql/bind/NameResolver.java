@@ -131,4 +131,9 @@ public final class NameResolver {
     private BoundQuery bindTree(SyntaxTree tree) {
         return new QueryBinder(this, tree, Map.of()).bindQuery(tree.getRoot());
     }
+
+    /** Returns the size of what has been bound. */
+    public long estimateBytes() {
+        return termBudget.estimateBytes();
+    }
 }

@@ -33,6 +33,7 @@ public final class OneShotQuery {
     private final List<String> dependencies;
     private final Set<Position> repeatedDefinitions;
     private final boolean hasSubqueries;
+    private final long boundBytes;
 
     /** Checks names and types, and reads no rows. {@code currentTime} is the value of NOW(). */
     public OneShotQuery(SqlText text, SqlCatalog catalog, List<Expression.Literal> parameters, long currentTime) {
@@ -52,6 +53,12 @@ public final class OneShotQuery {
         dependencies = resolver.listDependencies();
         repeatedDefinitions = resolver.listRepeatedDefinitions();
         hasSubqueries = !subqueries.isEmpty();
+        boundBytes = resolver.estimateBytes();
+    }
+
+    /** Returns the size of this object, in which views and {@code *} are expanded. */
+    public long estimateBytes() {
+        return boundBytes;
     }
 
     public Schema getSchema() {

@@ -8,7 +8,13 @@ public final class TermBudget {
 
     private static final int CHARACTERS_PER_TERM = 64;
 
+    private static final int BYTES_PER_TERM = 128;
+
     private long termCount;
+
+    public long estimateBytes() {
+        return BYTES_PER_TERM * termCount;
+    }
 
     /** Counts the content of a literal. */
     public void addText(String text, Position position) {
