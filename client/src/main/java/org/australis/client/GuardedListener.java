@@ -54,6 +54,11 @@ final class GuardedListener implements QueryListener {
     }
 
     @Override
+    public int getMaxSortedRowCount() {
+        return callListener(listener::getMaxSortedRowCount, Integer.MAX_VALUE);
+    }
+
+    @Override
     public boolean keepsLeaseAfterClose() {
         return callListener(listener::keepsLeaseAfterClose, false);
     }

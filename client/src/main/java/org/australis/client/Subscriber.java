@@ -11,6 +11,7 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
@@ -27,6 +28,9 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     private static final long MAX_QUEUED_BYTES = 256 << 10;
 
     private static final long EVENT_OVERHEAD_BYTES = 1024;
+
+    /** The reading thread sorts larger events, since the event loop can be that of a node. */
+    private static final int MAX_SORTED_ROW_COUNT = 8_192;
 
     private record QueuedEvent(QueryEvent event, long latestVersionId) {}
 
@@ -110,6 +114,35 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
 
     @Override
     public QueryEvent next() {
+        QueryEvent event = takeEvent();
+        if (!isUnsorted(event)) {
+            return event;
+        }
+        QueryEvent sorted = event instanceof QueryEvent.Tentative tentative
+                ? new QueryEvent.Tentative(
+                        tentative.from(), tentative.to(), RowOrder.sort(tentative.rows()), tentative.missing())
+                : sortRows((QueryEvent.Stable) event);
+        synchronized (monitor) {
+            currentEventBytes /= 2;
+            updateHeldBytes();
+        }
+        return sorted;
+    }
+
+    private static QueryEvent sortRows(QueryEvent.Stable stable) {
+        return new QueryEvent.Stable(stable.from(), stable.to(), RowOrder.sort(stable.rows()));
+    }
+
+    private static boolean isUnsorted(QueryEvent event) {
+        return switch (event) {
+            case QueryEvent.Stable stable -> stable.rows().rowCount() > MAX_SORTED_ROW_COUNT;
+            case QueryEvent.Tentative tentative ->
+                tentative.versions().size() == 1 && tentative.rows().rowCount() > MAX_SORTED_ROW_COUNT;
+            case QueryEvent.Undo _, QueryEvent.Status _ -> false;
+        };
+    }
+
+    private QueryEvent takeEvent() {
         synchronized (monitor) {
             if (!hasNext()) {
                 throw new NoSuchElementException("the subscription has ended");
@@ -200,17 +233,19 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         subscription.start(endpoint, queryName, cursor, new QueueingListener(replicaSelector));
     }
 
+    /** It includes the sorted copy that {@link #next} has yet to make. */
     private static long estimateBytes(QueryEvent event) {
         return EVENT_OVERHEAD_BYTES
-                + switch (event) {
-                    case QueryEvent.Stable stable -> stable.rows().estimateBytes();
-                    case QueryEvent.Tentative tentative ->
-                        tentative.rows().estimateBytes()
-                                * (tentative.versions().size() == 1
-                                        ? 1
-                                        : 1 + tentative.versions().size());
-                    case QueryEvent.Undo _, QueryEvent.Status _ -> 0;
-                };
+                + (isUnsorted(event) ? 2 : 1)
+                        * switch (event) {
+                            case QueryEvent.Stable stable -> stable.rows().estimateBytes();
+                            case QueryEvent.Tentative tentative ->
+                                tentative.rows().estimateBytes()
+                                        * (tentative.versions().size() == 1
+                                                ? 1
+                                                : 1 + tentative.versions().size());
+                            case QueryEvent.Undo _, QueryEvent.Status _ -> 0;
+                        };
     }
 
     private final class QueueingListener implements QueryListener {
@@ -230,6 +265,11 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
             synchronized (monitor) {
                 return Objects.requireNonNullElse(resumePosition, processedPosition);
             }
+        }
+
+        @Override
+        public int getMaxSortedRowCount() {
+            return MAX_SORTED_ROW_COUNT;
         }
 
         @Override

@@ -3,7 +3,9 @@ package org.australis.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -58,6 +60,32 @@ class AustralisClientTest {
     @AfterEach
     void stopCluster() {
         cluster.close();
+    }
+
+    /** A node's HTTP and PostgreSQL streams read such a subscriber, whose event loop is that of the node. */
+    @Test
+    void largeEventIsSortedByTheThreadThatReadsIt() {
+        int rowCount = 100_000;
+        try (Source source = client.openSource("t")) {
+            StreamWriter writer = source.openStream("s");
+            LongStream.range(0, rowCount).forEach(row -> writer.appendRow(START, rowCount - 1 - row));
+            writer.closeStream().join();
+        }
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        try (Subscriber subscriber = client.subscribe("q", Timestamps.BEGINNING)) {
+            while (true) {
+                long startBytes = threads.getCurrentThreadAllocatedBytes();
+                if (subscriber.next() instanceof QueryEvent.Stable stable
+                        && !stable.rows().isEmpty()) {
+                    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                            .isGreaterThan(stable.rows().estimateBytes());
+                    assertThat(stable.rows().getLongs(0))
+                            .isEqualTo(LongStream.range(0, rowCount).toArray());
+                    return;
+                }
+            }
+        }
     }
 
     @Test

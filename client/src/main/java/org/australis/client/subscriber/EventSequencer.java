@@ -34,6 +34,7 @@ final class EventSequencer {
     private final Feed feed;
     private final VersionMerger merger;
     private final int stepRowCount;
+    private final int maxSortedRowCount;
     private final long holdNanos;
     private final Predicate<List<Segment>> hasMemoryFor;
     private final Consumer<QueryEvent> listener;
@@ -59,6 +60,7 @@ final class EventSequencer {
             VersionMerger merger,
             long holdNanos,
             MissingInput backlog,
+            int maxSortedRowCount,
             Predicate<List<Segment>> hasMemoryFor,
             Consumer<QueryEvent> listener,
             Consumer<List<Label>> labelListener) {
@@ -70,6 +72,7 @@ final class EventSequencer {
         stepRowCount = Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP);
         this.holdNanos = holdNanos;
         this.backlog = backlog;
+        this.maxSortedRowCount = maxSortedRowCount;
         this.listener = listener;
         timeline = new OriginTimeline(holdNanos);
         pacer = new CorrectionPacer(holdNanos);
@@ -196,7 +199,7 @@ final class EventSequencer {
             return false;
         }
         end = findCorrectionStepEnd(stableFrontier, end);
-        Batch rows = RowOrder.sort(Batch.concatenate(removeStableRows(end)));
+        Batch rows = sortIfSmall(Batch.concatenate(removeStableRows(end)));
         long from = stableFrontier;
         stableFrontier = end;
         lastProgressNanos = clock.monotonicNanos();
@@ -262,7 +265,9 @@ final class EventSequencer {
             QueryEvent.Tentative event = QueryEvent.Tentative.ofVersions(
                     first.from(),
                     first.to(),
-                    versions.stream().map(this::decodeVersion).toList());
+                    versions.stream()
+                            .map(version -> decodeVersion(version, versions.size() == 1))
+                            .toList());
             rowCount += event.rows().rowCount();
             Span newest = deliveredSpans.findLast();
             if (newest == null || event.to() >= newest.to()) {
@@ -282,10 +287,16 @@ final class EventSequencer {
         return true;
     }
 
-    private QueryEvent.Version decodeVersion(Segment segment) {
+    private QueryEvent.Version decodeVersion(Segment segment, boolean isOnlyVersion) {
+        Batch rows = segment.decodeRows();
         return new QueryEvent.Version(
-                RowOrder.sort(segment.decodeRows()),
+                isOnlyVersion ? sortIfSmall(rows) : RowOrder.sort(rows),
                 segment.isStable() ? List.of(backlog.withSince(stableFrontier)) : segment.missing());
+    }
+
+    /** See {@link QueryListener#getMaxSortedRowCount}. */
+    private Batch sortIfSmall(Batch rows) {
+        return rows.rowCount() > maxSortedRowCount ? rows : RowOrder.sort(rows);
     }
 
     private boolean undo(long from, long to) {

@@ -19,6 +19,11 @@ public interface QueryListener {
 
     void onEvent(QueryEvent event);
 
+    /** An event with more rows than this and one version arrives unsorted, for a listener that sorts it outside the event loop. */
+    default int getMaxSortedRowCount() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Precedes each tentative event with the labels of its versions as they were merged, which have the absent spans of each stream. */
     default void onTentativeLabels(List<Label> labels) {}
 

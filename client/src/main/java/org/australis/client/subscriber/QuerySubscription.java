@@ -309,6 +309,7 @@ public final class QuerySubscription {
                 Objects.requireNonNull(merger),
                 description.maxDelayNanos() / 2,
                 describeOutput(description, MissingInput.Cause.BACKLOG, start),
+                listener.getMaxSortedRowCount(),
                 segments -> requestMemory(segments, description),
                 this::deliver,
                 listener::onTentativeLabels);
