@@ -32,6 +32,7 @@ import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.input.member.InputServer;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.replay.ReplayService;
+import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.step.ScanErrors;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
@@ -48,6 +49,9 @@ import org.slf4j.LoggerFactory;
 /** Keeps this node's stage replicas in line with the catalog, and serves their output. */
 public final class FragmentHost {
     private static final Logger LOG = LoggerFactory.getLogger(FragmentHost.class);
+
+    /** More idle replicas than this take turns, since polling thousands of them would saturate the event loop. */
+    private static final int MAX_IDLE_POLL_COUNT = 200;
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
@@ -67,6 +71,8 @@ public final class FragmentHost {
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
     private long nextRestartNanos;
     private int scrubCount;
+    private long pollCount;
+    private int idleReplicaCount;
     private boolean isPolling;
     private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
 
@@ -331,10 +337,22 @@ public final class FragmentHost {
                 .ifPresent(StageReplica::scrubOutput);
     }
 
+    /** Returns whether a replica has stopped, or has already announced that no input reaches it. */
+    private boolean isIdle(StageReplica replica, long now) {
+        StageRun run = replica.findRun();
+        return run == null
+                || (replica.getOutput().isStalled()
+                        && run.findInputOriginNanos()
+                                < now - endpoint.timeouts().sessionTimeoutNanos());
+    }
+
     private void poll() {
         long now = endpoint.monotonicNanos();
+        int stride = Math.max(1, Math.ceilDiv(idleReplicaCount, MAX_IDLE_POLL_COUNT));
+        pollCount++;
+        idleReplicaCount = 0;
         for (StageReplica replica : replicas.values()) {
-            if (!replica.isClosed()) {
+            if (!replica.isClosed() && (!isIdle(replica, now) || (pollCount + idleReplicaCount++) % stride == 0)) {
                 try {
                     replica.poll(now);
                 } catch (UncheckedIOException | AustralisException exception) {
