@@ -7,13 +7,19 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.feed.FeedState;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordFrontierTest {
     @ParameterizedTest
@@ -40,5 +46,37 @@ class RecordFrontierTest {
                 Set.of(node));
 
         assertThat(frontier.isKnown()).isEqualTo(isKnown);
+    }
+
+    /** A status computes this for each query, on the event loop. */
+    @Test
+    @ExpectedToFail(value = "N994", withExceptions = AssertionError.class)
+    void frontiersOfManyQueriesWithASilentReplicaTakeOnePassOverTheStreams() {
+        int streamCount = 200;
+        int queryCount = 20;
+        AdminFixture cluster = new AdminFixture(1, 3);
+        cluster.executeSql(AdminFixture.CREATE_TABLE
+                + IntStream.range(0, streamCount)
+                        .mapToObj(index -> "CREATE STREAM '" + index + "' INTO events WITH (region = 'r01');")
+                        .collect(Collectors.joining())
+                + IntStream.range(0, queryCount)
+                        .mapToObj(index -> "CREATE QUERY q" + index + " AS SELECT snr FROM events;")
+                        .collect(Collectors.joining()));
+        CatalogSnapshot snapshot = cluster.getNode("r01-n01").getCatalog().getSnapshot();
+        AtomicInteger comparisonCount = new AtomicInteger();
+        Map<List<String>, Long> confirmedFrontiers = new TreeMap<>((first, second) -> {
+            comparisonCount.incrementAndGet();
+            return first.getLast().compareTo(second.getLast());
+        });
+        IntStream.range(0, streamCount)
+                .forEach(index -> confirmedFrontiers.put(List.of("events", "r01", String.valueOf(index)), 0L));
+        int comparisonsPerPass = comparisonCount.getAndSet(0);
+
+        for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
+            var _ = RecordFrontier.computeFrontier(
+                    snapshot, List.of(query), List.of(), confirmedFrontiers, Set.of("r01-n01"));
+        }
+
+        assertThat(comparisonCount).hasValueLessThan(3 * comparisonsPerPass);
     }
 }
