@@ -9,8 +9,8 @@ Status: open where no fix is possible; fixed elsewhere
 
 One machine has not rebooted, or one snapshot is later than the revocation. If that node was no voter, or another voter claimed a current disk, its knowledge was ignored.
 
-The catalog now lists the last 256 revocations, and each node copies them to its boot memory. A node refuses every token that its copy or its boot memory lists, from its start on. Each process also reports them
-to a voter once, which revokes them again for all nodes. Nothing is held, so a node that returns after `force-vote` stops nothing.
+The catalog now lists the last 256 revocations, and each node copies them to its boot memory. A node refuses every token that its copy or its boot memory lists, from its start on. It also reports them
+to a voter at its start and every 30 s, which revokes them again for all nodes. Nothing is held, so a node that returns after `force-vote` stops nothing.
 
 Test: `RestoreHoldTest.undeclaredRestoreRepeatsARevocationThatAnyNodeRemembers`.
 

@@ -142,6 +142,20 @@ class RestoreHoldTest {
     }
 
     @Test
+    void nodeThatKeepsRunningRepeatsARevocationThatTheVotersHaveLost() {
+        revokeToken();
+        List<SimulatedProcess> voters = script.cluster.getConfig().catalogVoters().stream()
+                .map(script.world::getProcess)
+                .toList();
+        voters.forEach(SimulatedProcess::powerOff);
+        restoreNodes(voters);
+
+        script.world.runFor(45 * SECOND);
+
+        assertThat(nodes).noneMatch(this::acceptsToken);
+    }
+
+    @Test
     void restoredNodeRefusesTokensOnlyUntilItHasReachedTheCatalog() {
         script.cluster.executeSql("CREATE TABLE later (ts TIMESTAMP(6))");
         script.world.runFor(2 * SECOND);

@@ -1,27 +1,32 @@
 package org.australis.catalog.security;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.australis.catalog.BootMemorySection;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.protocol.RpcMethod;
 import org.australis.transport.Endpoint;
 
 /**
  * The revocations that this node's catalog copy or boot memory has. The voters may have been restored from before them without anyone
- * declaring it, so each process reports them once.
+ * declaring it, so it reports them periodically.
  */
 final class RevocationMemory {
     /** Revokes those of the tokens that are valid. Returns false if the call must be repeated. */
     static final RpcMethod<RevocationsEntry, Boolean> REPEAT_REVOCATIONS =
             new RpcMethod<>("repeat_revocations", RevocationsEntry.class, Boolean.class);
 
+    private static final long REPORT_PERIOD_NANOS = 30 * Timestamps.SECOND;
+
     private final Endpoint endpoint;
     private final BootMemory bootMemory;
     private RevocationsEntry revocations;
+    private boolean isReporting;
 
     RevocationMemory(Endpoint endpoint) {
         this.endpoint = endpoint;
@@ -40,17 +45,18 @@ final class RevocationMemory {
             revocations = merged;
             bootMemory.write(Json.encode(merged));
         }
+        if (!isReporting && !merged.hashPrefixes().isEmpty()) {
+            isReporting = true;
+            endpoint.scheduler().execute(() -> reportRevocations(0));
+        }
     }
 
-    /** Calls the voters in turn, from the one at {@code voterIndex} on, until one has applied the revocations. */
-    void reportRevocations(int voterIndex) {
-        if (revocations.hashPrefixes().isEmpty()) {
-            return;
-        }
+    /** Calls the voters in turn, from the one at {@code voterIndex} on. They can be restored while this process runs. */
+    private void reportRevocations(int voterIndex) {
         List<String> voters = endpoint.config().catalogVoters();
-        Runnable retry = () -> endpoint.scheduler()
+        Consumer<Boolean> scheduleNext = isApplied -> endpoint.scheduler()
                 .schedule(
-                        endpoint.timeouts().failureTimeoutNanos(),
+                        isApplied ? REPORT_PERIOD_NANOS : endpoint.timeouts().failureTimeoutNanos(),
                         () -> reportRevocations((voterIndex + 1) % voters.size()));
         Futures.addCallbacks(
                 endpoint.rpc()
@@ -59,11 +65,7 @@ final class RevocationMemory {
                                 REPEAT_REVOCATIONS,
                                 revocations,
                                 ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS),
-                isApplied -> {
-                    if (!isApplied) {
-                        retry.run();
-                    }
-                },
-                _ -> retry.run());
+                scheduleNext::accept,
+                _ -> scheduleNext.accept(false));
     }
 }

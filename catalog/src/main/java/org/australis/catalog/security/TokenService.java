@@ -52,7 +52,7 @@ public final class TokenService {
                     return entry;
                 }));
         rpc.register(RevocationMemory.REPEAT_REVOCATIONS, this::repeatRevocations);
-        endpoint.scheduler().execute(() -> revocations.reportRevocations(0));
+
         rpc.registerWithCaller(
                 TokenMethods.REVOKE_TOKEN,
                 (caller, request) -> changeTokens(
