@@ -18,6 +18,7 @@ import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
@@ -405,16 +406,15 @@ final class ClusterInput implements SelectInput, AutoCloseable {
             if (stableEnd < version.span().to()) {
                 frontier = stableEnd;
                 boolean isLatest = index == versions.size() - 1;
+                boolean isIncomplete = mayContinueAfterDrop(version, stableEnd);
+                boolean hasSilentReplica =
+                        replicas.size() < version.listOutputNodes().size();
                 if (!isLatest && stableEnd < span.to()) {
-                    requireNoGap(query, version, stableEnd);
+                    requireNoGap(query, version, stableEnd, isIncomplete && hasSilentReplica);
                 }
-                // A drain may still compute delivered output again.
-                DrainEntry drain = DrainEntry.find(snapshot, version);
-                boolean isDraining =
-                        drain != null && !drain.endsAtFailure() && !(drain.isEndFinal() && stableEnd >= drain.end());
-                cause = isLatest && version.dropped() && !isDraining
+                cause = isLatest && version.dropped() && !isIncomplete
                         ? "the query is dropped"
-                        : !isDraining && replicas.stream().allMatch(FragmentStatus::hasStopped)
+                        : !isIncomplete && replicas.stream().allMatch(FragmentStatus::hasStopped)
                                 ? "the query has failed"
                                 : "its stable frontier";
             }
@@ -440,8 +440,23 @@ final class ClusterInput implements SelectInput, AutoCloseable {
         cursor.await(process.submit(leases::renewLeases));
     }
 
+    /** Returns whether the catalog lets the record of a dropped {@code version} go beyond {@code stableEnd}, which the replicas that answer have. */
+    private boolean mayContinueAfterDrop(QueryEntry version, long stableEnd) {
+        DrainEntry drain = DrainEntry.find(snapshot, version);
+        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        return drain == null
+                ? recordEnd != null && stableEnd < recordEnd.end()
+                : stableEnd < drain.end() || !(drain.isEndFinal() || drain.endsAtFailure());
+    }
+
     /** A replaced version that has stopped at {@code stableEnd} for good does not end the record, since later versions have rows. */
-    private void requireNoGap(QueryEntry query, QueryEntry version, long stableEnd) {
+    private void requireNoGap(QueryEntry query, QueryEntry version, long stableEnd, boolean isRestUnreachable) {
+        if (isRestUnreachable) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "the record of " + query.name() + " is unreachable after " + Timestamps.format(stableEnd)
+                            + ": no replica of " + version.listOutputNodes() + " that answers has it yet");
+        }
         if (version.dropped() && version.listUnfinishedContinuations(snapshot).isEmpty()) {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND,
