@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,20 +58,26 @@ class BackupAttemptTest {
         try (TestCluster cluster = new TestCluster(clusterDirectory)) {
             createQuery(cluster);
             NodeServer node = cluster.getNode("n0");
-            node.getProcess()
-                    .submit(() -> node.getEndpoint()
-                            .rpc()
-                            .call(
-                                    "n0",
-                                    StreamMethods.FENCE,
-                                    new StreamMethods.FenceRequest(new PartitionId("t", "r01"), 1),
-                                    60 * Timestamps.SECOND))
-                    .join();
-            takeBackup(cluster, cause -> {
-                if (cause.contains("in progress")) {
-                    cluster.getClient().executeSql(statement);
-                }
-            });
+            AtomicBoolean hasMetFence = new AtomicBoolean();
+            // The primary may resolve a fence before a slow backup has reached it.
+            for (long version = 1; version <= 5 && !hasMetFence.get(); version++) {
+                long fenceVersion = version;
+                node.getProcess()
+                        .submit(() -> node.getEndpoint()
+                                .rpc()
+                                .call(
+                                        "n0",
+                                        StreamMethods.FENCE,
+                                        new StreamMethods.FenceRequest(new PartitionId("t", "r01"), fenceVersion),
+                                        60 * Timestamps.SECOND))
+                        .join();
+                takeBackup(cluster, cause -> {
+                    if (cause.contains("in progress") && !hasMetFence.get()) {
+                        hasMetFence.set(true);
+                        cluster.getClient().executeSql(statement);
+                    }
+                });
+            }
         }
 
         try (TestCluster cluster = restoreCluster(clusterDirectory)) {

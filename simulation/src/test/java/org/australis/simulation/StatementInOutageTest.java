@@ -5,15 +5,18 @@ import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.Objects;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.ingest.store.PartitionStore;
+import org.australis.ingest.streams.StreamMethods;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement that needs a fence runs while a region is cut off or a source is down. */
 class StatementInOutageTest {
@@ -95,6 +98,28 @@ class StatementInOutageTest {
     }
 
     @Test
+    void gapWhoseInputHasExpiredIsNotReportedAsDamage() {
+        script.createQuery("q", OPTIONS, "SELECT amount FROM readings WHERE stream_id < 3");
+        script.commitSegment(1, 0, 5, new Reading(4, 2));
+        script.commitSegment(2, 0, 1, new Reading(0, 1));
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + SELECT_FIRST);
+        script.commitSegment(1, 5, 6, new Reading(5, 7));
+        script.world.runFor(2 * SECOND);
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(30 * SECOND);
+        Transaction expiry = Transaction.create();
+        expiry.put(TrimLimitEntry.KIND, ScriptedCluster.READINGS, new TrimLimitEntry(3 * SECOND));
+        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(expiry));
+
+        script.commitSegment(2, 1, 6, new Reading(3, 3));
+        script.world.runFor(15 * SECOND);
+
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(5 * SECOND);
+        assertThat(reader.getFailure()).contains("stopped before 1970-01-01T00:00:05Z");
+    }
+
+    @Test
     void versionOverAPausedStreamReachesItsBoundaryAndLeavesNoGap() {
         script.cluster.executeSql("CREATE STREAM '9' INTO markers WITH (region = 'r2', paused = true)");
         RecordReader reader = script.createQuery("q", OPTIONS, "SELECT amount FROM markers");
@@ -110,7 +135,33 @@ class StatementInOutageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "U54", withExceptions = AssertionError.class)
+    void fenceOfAStatementThatHasDiedBlocksNoQueryForLong() {
+        RecordReader reader = script.createQuery("q", OPTIONS, SELECT_FIRST);
+        sendSecond();
+        long version = script.cluster
+                        .getCatalog()
+                        .get(TableEntry.KIND, ScriptedCluster.READINGS)
+                        .membershipVersion()
+                + 1;
+
+        script.cluster.await(script.cluster
+                .getEndpoint("r1-n1")
+                .rpc()
+                .call(
+                        script.cluster
+                                .listMembers(ScriptedCluster.READINGS, "r1")
+                                .getFirst(),
+                        StreamMethods.FENCE,
+                        new StreamMethods.FenceRequest(new PartitionId(ScriptedCluster.READINGS, "r1"), version),
+                        SECOND));
+        while (nextSecond < 6) {
+            sendSecond();
+        }
+
+        assertThat(reader.getFrontier()).isEqualTo(nextSecond * SECOND);
+    }
+
+    @Test
     void partitionThatFailsAfterTheProbeBlocksNoOtherQueryForLong() {
         script.createQuery("q", OPTIONS, "SELECT amount FROM readings WHERE stream_id IN (1, 3)");
         RecordReader unrelated = script.createQuery("unrelated", OPTIONS, SELECT_FIRST);

@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogReconciler.class);
-    /** Longer than a statement waits for its fences. */
-    private static final long STATEMENT_TIMEOUT_NANOS = PartitionCaller.COMMIT_TIMEOUT_NANOS + 5 * Timestamps.SECOND;
 
     /** What a comparison of the log with the catalog depends on. */
     private record Versions(Term term, long tableVersion, int streamCount, int fenceCount) {}
@@ -38,6 +36,7 @@ public final class CatalogReconciler {
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final Member member;
+    private final FenceTimeout fenceTimeout = new FenceTimeout();
     private @Nullable Versions comparedVersions;
     private long repairNanos = Long.MAX_VALUE;
 
@@ -65,7 +64,12 @@ public final class CatalogReconciler {
         if (!versions.equals(comparedVersions)) {
             logListedStreams(primary, snapshot.get(TableEntry.KIND, tableName));
             comparedVersions = versions;
-            repairNanos = endpoint.monotonicNanos() + STATEMENT_TIMEOUT_NANOS;
+            long resolvedVersion = snapshot.get(TableEntry.KIND, tableName).membershipVersion();
+            long openVersion = committed.getFences().stream()
+                    .mapToLong(PartitionState.Fence::membershipVersion)
+                    .filter(version -> version > resolvedVersion)
+                    .reduce(0, Math::max);
+            repairNanos = fenceTimeout.computeDeadline(openVersion, endpoint.monotonicNanos());
         } else if (endpoint.monotonicNanos() >= repairNanos) {
             repairCatalog(snapshot, snapshot.get(TableEntry.KIND, tableName));
         }

@@ -32,7 +32,7 @@ final class GapFiller {
         this.caller = caller;
     }
 
-    /** Returns whether {@code version} has ended before its boundary for lack of input, and a later one has output. */
+    /** Returns whether {@code version} has ended before its boundary for lack of input, a later one has output, and no input of the gap has expired. */
     static boolean hasGap(CatalogSnapshot snapshot, QueryEntry version) {
         RecordEndEntry recordEnd = version.dropped() ? RecordEndEntry.find(snapshot, version) : null;
         QueryEntry latest = snapshot.find(QueryEntry.KIND, version.resolveQueryName());
@@ -43,7 +43,9 @@ final class GapFiller {
                 && recordEnd.end() >= recordEnd.maxEnd()
                 && recordEnd.maxEnd() < version.span().to()
                 && latest.listVersions(snapshot).stream()
-                        .anyMatch(later -> later.id() > version.id() && hasOutput(snapshot, later));
+                        .anyMatch(later -> later.id() > version.id() && hasOutput(snapshot, later))
+                && RecordRecomputer.findEarliestTime(snapshot, version)
+                        <= Math.max(recordEnd.end(), version.computeRecordStart());
     }
 
     /** Begins the repair if {@code version} has a gap whose input is complete, and returns whether it has. */
@@ -71,7 +73,8 @@ final class GapFiller {
 
     /** The replicas would ask for the repair only once all have answered, and nothing would hold its input until then. */
     private static boolean putRepair(CatalogDraft draft, QueryEntry version, RecordEndEntry recordEnd) {
-        if (!recordEnd.equals(RecordEndEntry.find(draft.getSnapshot(), version))) {
+        if (!recordEnd.equals(RecordEndEntry.find(draft.getSnapshot(), version))
+                || !hasGap(draft.getSnapshot(), version)) {
             return false;
         }
         long boundary = version.span().to();

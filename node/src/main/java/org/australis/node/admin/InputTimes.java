@@ -34,11 +34,8 @@ final class InputTimes {
 
     /** Returns a start whose input no partition has been allowed to trim, and makes the draft depend on that. */
     long resolveStart(StartOption option, QueryPlan plan, CatalogDraft draft) {
-        long trimLimit = Timestamps.BEGINNING;
-        for (QueryPlan.Scan scan : plan.scans()) {
-            draft.requireUnchanged(TrimLimitEntry.KIND, scan.table());
-            trimLimit = Math.max(trimLimit, TrimLimitEntry.findLimit(draft.getSnapshot(), scan.table()));
-        }
+        plan.scans().forEach(scan -> draft.requireUnchanged(TrimLimitEntry.KIND, scan.table()));
+        long trimLimit = findTrimLimit(draft.getSnapshot(), plan);
         long earliestStart = Timestamps.add(trimLimit, plan.startLookback());
         if (option instanceof StartOption.Latest) {
             return Math.max(earliestStart, getLatestTime(plan));
@@ -47,6 +44,13 @@ final class InputTimes {
             return earliestStart;
         }
         return requireRetainedStart(timestamp, earliestStart, trimLimit);
+    }
+
+    /** Returns the latest trim limit of the tables of {@code plan}. */
+    static long findTrimLimit(CatalogSnapshot snapshot, QueryPlan plan) {
+        return plan.scans().stream()
+                .mapToLong(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()))
+                .reduce(Timestamps.BEGINNING, Math::max);
     }
 
     /** Returns {@code timestamp} unless it precedes {@code earliestStart}, whose input begins at {@code retainedFrom}. */

@@ -10,6 +10,7 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
@@ -18,7 +19,6 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.LostRecordHandler;
 import org.australis.engine.plan.QueryPlan;
-import org.australis.sql.statement.StartOption;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,17 +130,26 @@ public final class RecordRecomputer implements LostRecordHandler {
         LOG.warn("Recomputing {} of query {}, of which no replica has an intact copy", span, version.name());
     }
 
+    /** Returns the time from which the retained input yields the record of {@code version}, or {@code Timestamps.END}. */
+    static long findEarliestTime(CatalogSnapshot snapshot, QueryEntry version) {
+        long earliestStart = Timestamps.add(
+                InputTimes.findTrimLimit(snapshot, version.plan()),
+                version.plan().startLookback());
+        return earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan())
+                ? Timestamps.END
+                : Math.max(
+                        version.computeRecordStart(),
+                        VersionPlanner.computeEarliestBoundary(version.start(), version.plan(), earliestStart));
+    }
+
     /** Returns the first part of {@code lostSpan} that is in the record, has no repair yet and can be computed exactly. */
     private static @Nullable Span findRecomputableSpan(CatalogDraft draft, QueryEntry version, Span lostSpan) {
-        long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft);
         if ((version.isRepair() && !version.continuesFailedVersion())
-                || !hasKnownStreams(draft.getSnapshot(), version, lostSpan.to())
-                || (earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan()))) {
+                || !hasKnownStreams(draft.getSnapshot(), version, lostSpan.to())) {
             return null;
         }
-        long from = Math.max(
-                Math.max(lostSpan.from(), version.computeRecordStart()),
-                VersionPlanner.computeEarliestBoundary(version.start(), version.plan(), earliestStart));
+        version.plan().scans().forEach(scan -> draft.requireUnchanged(TrimLimitEntry.KIND, scan.table()));
+        long from = Math.max(lostSpan.from(), findEarliestTime(draft.getSnapshot(), version));
         long to = Math.min(lostSpan.to(), version.span().to());
         if (from >= to) {
             return null;
